@@ -41,17 +41,42 @@ At first it did so whenever it met a quorum, and [five such terms ended each oth
 
 ## Brief overlaps
 
-This is still open. An independent test let each meeting of the star last 2 s into the next. The plan then connects all five replicas, but too briefly for a takeover.
-Restarts of satellites 2 and 4 stop the core for good, with 10 readmission terms begun and all abandoned. So does a restart of the centre alone, at 3 of 7 tried times. With overlaps of 5 s and 12 s, all 6 tried jobs finished.
-What ends those terms was not traced. These changes were tried, and none was kept:
+An independent test let each meeting of the star last 2 s into the next. The plan then connects all five replicas, but too briefly for a takeover, and [restarts stopped the core for good](bugs/brief-overlaps-blocked-readmission.md).
+These changes were tried before the cause was traced, and none was kept:
 
-| Change | Result for satellites 2 and 4 |
+| Change | Result for restarts of satellites 2 and 4 |
 |---|---|
 | A planned quorum defers a readmission only if it is still connected a tick later. | The job fails, with 14 terms abandoned. |
 | Also, an election waits unless its quorum is connected a tick later. | The same |
 | No component counts unless it still exists a tick later. | The job fails, with 11 of 12 terms abandoned. With meetings of 9 s, no readmission would begin at all. |
 
-A change like the last had let the test's own job finish, which differs in its workload. `test_core_survives_restarts_if_its_meetings_overlap_briefly` has both cases.
+The trace showed an election in most overlaps, whose term ended the readmission's. The rule against late pre-votes did not apply, because the plan was connected at that moment.
+Now elections and deferrals share one test: the quorum must stay connected for a campaign's timeout, which is four control round trips. A readmission still uses any meeting.
+
+| 160 random jobs on the star and the rotating plan, with overlaps of 0 to 30 s | Failed jobs | Mean of the others' longest commit gap | Longest |
+|---|---|---|---|
+| Before | 8 | 509 s | 6,233 s |
+| Two round trips, or four | 0 | 426 s | 2,756 s |
+
+The longest gap grew by over 60 s in 5 jobs, by at most 241 s, and fell by that much in 20. The lead of a handoff was rejected as the duration: on slow crosslinks it is W, and would stop elections that succeed.
+
+## Limited deferrals
+
+A replica deferred to any planned quorum, and a voter to any restarted replica. The plan shows no fault, so [both could wait for good](bugs/readmission-deferred-for-good.md).
+Each deferral now lasts until the awaited meeting has had time for a takeover. Without a later record, a replica ignores planned quorums after two, and a voter ignores restarted replicas after seven.
+
+| Also considered | Result |
+|---|---|
+| A timeout in proportion to the time until the awaited meeting | Not built. That time is near zero at the end of a meeting. |
+| A later term also resets the count | It passed the directed case, but in a trace the elections that could not be won reset the count again and again. |
+| After any known restart, no term begins with the pre-votes of an earlier meeting | No difference in 100 random plans |
+
+Of 140 random plans of three to five meetings, with two restarts or a restart and a loss, one still fails, as it did before. Of the first 40, three failed before.
+In that one, a voter never meets the restarted replica, and so begins terms with the pre-votes of earlier meetings, as it does without a fault. Forbidding those would change the results of jobs without a fault, and was not tried.
+
+### Safety
+
+These rules only decide when a campaign begins. Its term, its votes, the adopted record and the quorums of its writes are unchanged, and their safety holds for a campaign that begins at any time.
 
 ## Measurements and cost
 

@@ -192,7 +192,6 @@ def test_core_of_three_that_has_lost_contact_with_the_others_survives_a_restart(
     create_trial(apply_overrides(scenario, {"stop.max_commit_gap_s": 2000}), 2000).simulate()
 
 
-@pytest.mark.xfail(strict=True, raises=JobError, reason="each overlap is too brief for a takeover")
 @pytest.mark.parametrize("restarts_s", [{2: 623, 4: 666}, {0: 600}], ids=["outer", "common"])
 def test_core_survives_restarts_if_its_meetings_overlap_briefly(tmp_path, restarts_s):
     faults = [create_restart(at_s, satellite=satellite) for satellite, at_s in restarts_s.items()]
@@ -200,3 +199,41 @@ def test_core_survives_restarts_if_its_meetings_overlap_briefly(tmp_path, restar
         tmp_path, faults, list_links=lambda index: list_star_links(index + 1), overlap_s=2
     )
     create_trial(apply_overrides(scenario, {"stop.max_commit_gap_s": 6000}), 3500).simulate()
+
+
+def simulate_meetings(directory, meetings, faults, meeting_s=MEETING_S):
+    """Raise JobError unless commits continue while `meetings` repeat."""
+
+    def list_links(index):
+        return itertools.combinations(meetings[index % len(meetings)], 2)
+
+    scenario = create_star_scenario(directory, faults, meeting_s, list_links)
+    trial = create_trial(apply_overrides(scenario, {"stop.max_commit_gap_s": 9000}), 1500)
+    trial.simulate()
+    assert trial.versions[-1].time_us > 1500 * SECOND_US
+
+
+def create_loss(at_s, satellite):
+    return {"targets": [f"satellite-{satellite}"], "at_s": at_s}
+
+
+@pytest.mark.parametrize("create_fault", [create_restart, create_loss])
+def test_readmission_stops_deferring_to_a_quorum_that_elects_nobody(tmp_path, create_fault):
+    """Satellite 2 never meets 3, so it cannot learn that the meetings of 0, 3 and 4 lack a vote."""
+    faults = [create_restart(625, satellite=2), create_fault(660, satellite=3)]
+    simulate_meetings(tmp_path, [(0, 1, 2), (0, 3, 4), (2, 4), (0, 3, 4)], faults)
+
+
+def test_voter_stops_deferring_to_a_restarted_replica_that_takes_no_term(tmp_path):
+    """Satellite 1 could meet a quorum, but is paused once the voters have heard of its restart."""
+    pause = {"kind": "pause", "targets": ["satellite-1"], "at_s": 1300, "duration_s": 30_000}
+    faults = [create_restart(625, satellite=1), create_restart(660, satellite=3), pause]
+    simulate_meetings(tmp_path, [(0, 1, 2), (0, 3, 4), (1, 4), (0, 3, 4)], faults)
+
+
+@pytest.mark.xfail(strict=True, raises=JobError, reason="its elections end each readmission")
+def test_core_survives_a_restart_of_which_one_voter_never_hears(tmp_path):
+    """Satellite 0 never meets 4, and begins terms with the pre-votes of earlier meetings."""
+    meetings = [(0, 1, 2), (0, 2, 3), (2, 4), (1, 3, 4), (0, 3)]
+    faults = [create_restart(857, satellite=4), create_loss(1060, satellite=2)]
+    simulate_meetings(tmp_path, meetings, faults, WINDOW_S)

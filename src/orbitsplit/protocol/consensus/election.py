@@ -116,11 +116,19 @@ def record_vote(context: NodeContext, campaign: Campaign, source: int, vote: Vot
         campaign.witnessed = vote.witnessed
 
 
-def is_core_partitioned(context: NodeContext) -> bool:
-    """Return whether the plan can separate replicas now. It never separates servers."""
-    environment = context.environment
-    return not (
-        environment.node_table.has_ground_core or environment.plan.is_connected(context.now_us)
+def find_lasting_component(context: NodeContext, satellite: int, start_us: int) -> set[int]:
+    """Return the nodes that the plan connects to `satellite` throughout a campaign from `start_us`.
+
+    It never separates servers.
+    """
+    environment, timing = context.environment, context.timing
+    nodes = set(environment.node_table.core_nodes)
+    if environment.node_table.has_ground_core:
+        return nodes
+    end_us = start_us + timing.campaign_timeout_us
+    times_us = range(start_us, end_us + 1, timing.control_round_trip_us)
+    return nodes.intersection(
+        *(environment.plan.find_component(satellite, time_us) for time_us in times_us)
     )
 
 
@@ -285,17 +293,19 @@ class Election:
         return self.incarnations.get(member.satellite, 0) > member.incarnation
 
     def _must_await_readmission(self, campaign: Campaign) -> bool:
-        """Return whether a replica has restarted, and the plan does not connect the pre-vote's quorum.
+        """Return whether a replica has restarted, and the pre-vote's quorum does not stay connected.
 
-        Votes wait for their crosslinks, so some can be from an earlier meeting. The term could not
-        be won, and would only end that replica's own (`readmission.py`).
+        Some votes can be from an earlier meeting, or from a brief overlap of two. The term could
+        readmit no replica, and would only end one that does (`readmission.py`).
         """
         context, record = self._context, campaign.record
-        if not (
-            any(map(self.has_restarted, record.list_voters())) and is_core_partitioned(context)
-        ):
+        if not self.incarnations:
             return False
-        component = context.environment.plan.find_component(context.node, context.now_us)
+        component = find_lasting_component(context, context.node, context.now_us)
+        if component.isdisjoint(campaign.holders):  # No real vote would bring that record.
+            record = self._replica.record or record
+        if not any(map(self.has_restarted, record.list_voters())):
+            return False
         return not record.has_quorum(
             [voter for voter in campaign.voters if voter.satellite in component]
         )

@@ -19,11 +19,11 @@ from orbitsplit.protocol import messages as m
 from orbitsplit.protocol.consensus.election import (
     Campaign,
     Election,
-    is_core_partitioned,
+    find_lasting_component,
     record_vote,
 )
 from orbitsplit.protocol.consensus.peers import PeerMonitor
-from orbitsplit.protocol.consensus.record import NO_TERM, Member, Record
+from orbitsplit.protocol.consensus.record import NO_POSITION, NO_TERM, Member, Record
 from orbitsplit.protocol.consensus.replica import Replica
 from orbitsplit.protocol.consensus.replication import Replicator
 from orbitsplit.protocol.context import NodeContext
@@ -31,6 +31,9 @@ from orbitsplit.protocol.network import Network
 from orbitsplit.records.events import VotersChanged
 
 TERM_TIMEOUT_US = MIN_HORIZON_US // 2  # The only holder of the highest record may have been lost.
+# Deferrals without a later record, after which the awaited replicas count as failed.
+MAX_ELECTION_DEFERRAL_COUNT = 2
+MAX_DEFERRAL_COUNT = 7  # Another readmission defers too, and then meets its quorum three times.
 
 
 class Readmission:
@@ -45,6 +48,8 @@ class Readmission:
         self._replicator: Replicator | None = None  # once the campaign has the record's blobs
         self._started_us = self._retry_us = 0
         self._highest_term = NO_TERM  # that has ended one of its own
+        self._position = NO_POSITION  # of the highest record that a vote has shown
+        self._deferral_count = 0  # since then
 
     def observe_message(self, source: int, message: m.SatelliteMessage) -> None:
         """Take a message that this satellite's other roles have handled, after a restart."""
@@ -52,7 +57,7 @@ class Readmission:
         if campaign is None:
             if not isinstance(message, m.Prepare | m.Vote):
                 return
-            if context.now_us >= self._retry_us and is_core_partitioned(context):
+            if context.now_us >= self._retry_us and self._is_core_partitioned():
                 self._start_if_needed(source, message)
         elif isinstance(message, m.BlobPart):
             campaign.progress_us = context.now_us
@@ -69,6 +74,11 @@ class Readmission:
                 record_vote(context, campaign, source, message)
             self._continue_term(campaign)
 
+    def _is_core_partitioned(self) -> bool:
+        context = self._context
+        component = find_lasting_component(context, context.node, context.now_us)
+        return len(component) < len(context.environment.node_table.core_nodes)
+
     def _start_if_needed(self, source: int, message: m.Prepare | m.Vote) -> None:
         """A pre-vote shows that its sender has no aggregator. Its own vote names the replicas."""
         record = self._replica.record
@@ -78,7 +88,11 @@ class Readmission:
                 self._network.send(source, m.Prepare(NO_TERM, True, False), "urgent")
             return
         record = max(filter(None, (message.record, record)), key=Record.get_position, default=None)
-        if record and self._can_readmit(record, message) and self._meets_quorum_first(record):
+        if not (record and self._can_readmit(record, message)):
+            return
+        if record.get_position() > self._position:
+            self._position, self._deferral_count = record.get_position(), 0
+        if self._meets_quorum_first(record):
             self._context.count_branch("readmission_started")
             term = self._election.reserve_term(max(self._highest_term, message.current_term))
             # Only a real vote has the whole record, so any of those must replace this one.
@@ -104,32 +118,53 @@ class Readmission:
         """Return whether this satellite meets a quorum without a restart before the plan connects one.
 
         A voter yields to any restarted replica that does so too, whose term its own would end.
+        The plan shows no fault, so the number of deferrals is limited.
         """
         context, voters = self._context, record.list_voters()
         plan, window_us = context.environment.plan, context.timing.pass_window_us
         others = [item for item in voters if not self._election.has_restarted(item)]
         restarted = {item.satellite for item in voters if item not in others}
-        preferred = {context.node} if self._has_earlier_incarnation(record) else restarted
+        is_first = (
+            self._has_earlier_incarnation(record) or self._deferral_count >= MAX_DEFERRAL_COUNT
+        )
+        preferred = {context.node} if is_first else restarted
         met = {satellite: set[Member]() for satellite in (context.node, *preferred)}
         step_us = (
             plan.core_schedule.step_us
             if plan.core_schedule
             else window_us // SAMPLES_PER_PASS_WINDOW
         )
+        awaits_election = self._deferral_count < MAX_ELECTION_DEFERRAL_COUNT
         for time_us in range(context.now_us, context.now_us + TERM_TIMEOUT_US, step_us):
             for component in plan.find_components(time_us):
                 connected = [item for item in others if item.satellite in component]
-                if record.has_quorum(connected):
-                    self._retry_us = time_us
+                if awaits_election and self._has_lasting_quorum(record, connected, time_us):
+                    self._defer_term(time_us)
                     return record.has_quorum(met[context.node])
                 for satellite in met.keys() & component:
                     met[satellite].update(connected)
             if any(record.has_quorum(met[satellite]) for satellite in preferred):
+                self._defer_term(time_us)
                 return context.node in preferred
         if record.has_quorum(met[context.node]):
             return True
         self._retry_us = context.now_us + TERM_TIMEOUT_US // 2
         return False
+
+    def _defer_term(self, meeting_us: int) -> None:
+        """Begin no further term until the meeting at `meeting_us` has had time for a takeover."""
+        self._deferral_count += 1
+        self._retry_us = meeting_us + self._context.timing.takeover_us
+
+    def _has_lasting_quorum(self, record: Record, voters: list[Member], time_us: int) -> bool:
+        """Return whether one of `voters` would begin an election at `time_us`."""
+        components = (
+            find_lasting_component(self._context, item.satellite, time_us) for item in voters
+        )
+        return record.has_quorum(voters) and any(
+            record.has_quorum([item for item in voters if item.satellite in component])
+            for component in components
+        )
 
     def _poll_replicas(self) -> None:
         """Repeat the current step's request to the replicas that the plan connects now."""
