@@ -59,7 +59,6 @@ They replace no earlier special case, and add about 190 lines. Each earlier one 
 | The aggregator is slowed during the upload or the commit. | `aggregator_is_slowed`, `aggregator_fault_after_gap`, 5070000225 | The deadline leaves only the time of a write, and a takeover needs that too. A protocol that commits on several satellites at once might meet it. |
 | On links of about 20 bytes a second, requests, headers and outcomes exceed the cycle's 256 bytes. | 1007100221, 5070000786, 5080000838 | Shorter messages would help. They would change every job's bytes, and were not tried. |
 | A relay finishes the download of a version that is already stale. | 5080001194 | Not attempted |
-| Many uploads share a slowed gateway, whose fault ends shortly before the pass. | `uploads_share_longer_slowdown` | The oldest uploads then take the budget in turn, and each one's pass ends first. The gateway would have to reorder running uploads, for which it has no message. |
 | Two slow satellites split a ring of five. | `test_slow_link_limits.py` | At 300 bit/s a commit's bytes need about 640 s of the 5,400 s allowed, so it was not shown to be impossible. Four takeovers follow without a commit. Not attempted. |
 
 `run` now warns, as `plan` does, if two losses could split every quorum. It examines only the first hour.

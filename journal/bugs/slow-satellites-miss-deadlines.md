@@ -54,13 +54,13 @@ two more failed, and the aggregator was then paused or cut off. They had 814 req
 - **The aggregator is slowed as it commits the first upload after a gap** (3 of 110 variants of `aggregator_fault_after_gap` miss rule 2 so, by 7 to 16 s).
   The first eligible interval is the one in which the ideal cycle just fits, so the slack is at most about 7 s. Detection, the election and a second
   commit take 10 to 20 s. A commit on several satellites at once might meet that, and was not tried.
-- **Many uploads share a slow gateway**, and none ends within the pass (1 of 90 variants of `slow_gateway_delays_delivery`).
+- **Many uploads share a slow gateway**, and none ends within the pass (1 of 90 variants of `slow_gateway_delays_delivery`). That is fixed if the gateway is known to be slow.
 - With every second gateway slowed, 1 of 200 jobs misses rule 2 by 12 s. Its cause is not confirmed: four uploads shared the slow gateway there too.
 - Seeds 15017152 and 15020138 (pauses) have no slack either, and nothing was changed for them.
 
 ## Test
 
 tests/protocol/test_impaired_satellites.py and test_slow_gateways.py have the directed tests, and an expected failure for the copies that are all lost or slow.
-test_missed_deadlines.py has the four cases and `uploads_share_slow_gateway`, which has passed since [unused grants](unused-grant-keeps-booking.md) are cancelled. Its cause remains:
-`uploads_share_longer_slowdown`, whose fault is 9 s longer, and `aggregator_fault_after_gap` are expected to fail. The mutations `candidate_ignores_witness` and
+test_missed_deadlines.py has the four cases and `uploads_share_slow_gateway`, which has passed since [unused grants](unused-grant-keeps-booking.md) are cancelled. [A reserved upload](uploads-shared-a-slowed-gateway.md) fixed
+`uploads_share_longer_slowdown`, whose fault is 9 s longer. `aggregator_fault_after_gap` is expected to fail. The mutations `candidate_ignores_witness` and
 `witness_replaces_every_copy` guard the witnesses. No test shows the priority of votes by itself.

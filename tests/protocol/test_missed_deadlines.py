@@ -24,7 +24,7 @@ OPEN_MISS = pytest.mark.xfail(
         "slow_gateway_delays_delivery",
         pytest.param("aggregator_fault_after_gap", marks=OPEN_MISS),
         "uploads_share_slow_gateway",
-        pytest.param("uploads_share_longer_slowdown", marks=OPEN_MISS),
+        "uploads_share_longer_slowdown",
         "outage_ends_while_other_relays_are_idle",
     ],
 )

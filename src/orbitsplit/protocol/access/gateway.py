@@ -208,8 +208,11 @@ class Gateway:
         if self._upload_due_us:
             self._cancel_unused_grants()
         if uplink.waiting:
+            reserved = self._reserve_last_upload() if self._submitter.is_gateway_slow() else None
             self._serve_urgent_upload()
             for sender in uplink.iterate_waiting():
+                if sender is reserved:
+                    continue
                 # On an uncontended link, a stale upload would delay no other.
                 if self._is_staleness_known(sender) or not uplink.is_contended(sender.kbit_s):
                     self._grant_upload(sender)
@@ -270,6 +273,31 @@ class Gateway:
             )
             if check_us < self._uplink.bookings[node].end_us - context.timing.poll_us:
                 context.advance_timer(self._serve_relays, check_us)
+
+    def _reserve_last_upload(self) -> WaitingRelay[m.UploadRequest] | None:
+        """Return the relay with the last pass if it must wait, because uploads outlast their bookings.
+
+        If the rate returns late, those use it in turn, each until its pass ends, and none may
+        complete. So this relay preempts them, at the last time at which its upload fits its pass.
+        """
+        context, uplink, poll_us = self._context, self._uplink, self._context.timing.poll_us
+        relay = max(uplink.waiting.values(), key=lambda item: item.pass_end_us)
+        running = [
+            item for node, item in uplink.bookings.items() if context.device.is_receiving(node)
+        ]
+        is_delayed = any(item.end_us + poll_us < context.now_us for item in running)
+        if not is_delayed or any(item.pass_end_us >= relay.pass_end_us for item in running):
+            return None
+        rest_count = relay.request.header.byte_count - relay.request.offset
+        slack_us = relay.pass_end_us - uplink.plan_ideal_transfer(relay, rest_count).end_us
+        if slack_us > poll_us:
+            context.advance_timer(
+                self._serve_relays, context.now_us + min(slack_us - poll_us, poll_us)
+            )
+            return relay
+        context.count_branch("reserved_upload_granted")
+        self._grant_upload(relay, is_urgent=True, is_uplink_slowed=True)
+        return None
 
     def _is_staleness_known(self, relay: WaitingRelay[m.UploadRequest]) -> bool:
         known_until_us = max(self._cache.current_until_us, relay.request.fresh_until_us)
@@ -363,7 +391,12 @@ class Gateway:
         rest_count = header.byte_count - relay.request.offset
         return self._uplink.plan_transfer(relay, header.base_version, rest_count, is_urgent)
 
-    def _grant_upload(self, relay: WaitingRelay[m.UploadRequest], is_urgent: bool = False) -> None:
+    def _grant_upload(
+        self,
+        relay: WaitingRelay[m.UploadRequest],
+        is_urgent: bool = False,
+        is_uplink_slowed: bool = False,
+    ) -> None:
         header = relay.request.header
         del self._uplink.waiting[relay.node]
         if self._cache.is_stale(header.base_version):
@@ -372,6 +405,7 @@ class Gateway:
             self._submitter.submit_request(m.Submission(header))
             return
         booking = self._plan_upload(relay, is_urgent)
+        booking.is_urgent |= is_uplink_slowed  # Its bookings do not show the uploads to preempt.
         if booking.byte_count:
             self._uplink.book_transfer(relay.node, booking)
             digest_prefix = header.payload_digest[: m.DIGEST_PREFIX_BYTE_COUNT]

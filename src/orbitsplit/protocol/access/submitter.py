@@ -131,6 +131,9 @@ class Submitter:
             self._first_query_us = self._context.now_us
         self._last_query_us = self._context.now_us
 
+    def is_gateway_slow(self) -> bool:
+        return self._context.node in self.network.list_slow_satellites()
+
     def is_disconnected(self) -> bool:
         """Return whether the queries have been unanswered for longer than a takeover takes."""
         context = self._context
