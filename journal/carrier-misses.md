@@ -124,3 +124,14 @@ After the change, `checker/` agreed with `verify`'s [exact routes](verdict-allow
 3564000018 violates F2 from e66b66e6 on: relay-0's first merge is in version 31, one after the stop, in a job with about 280 crashes and 28 cold starts.
 That commit and its parent have the same events and client rows until 2,829.5 s, when a satellite queries its peers 8.5 s earlier after a cold start, probably because of that commit's shorter timeout for a lost candidate. All later kills have other victims.
 With 14 other seeds for the trial's generator of kills, the same scenario violated F2 three times before that commit and twice with it. So nothing was reverted, and the seed is an expected failure in `tests/protocol/test_carriers.py`.
+
+## Further seeds that were traced
+
+| Seed | Cause | State |
+|---|---|---|
+| 3577000367 (rule 5, no fault) | [The first receipt never arrived](bugs/lost-receipt-postponed-the-query.md). | Fixed |
+| 3077000420 (rule 5, no fault) | Thirteen relays queue for four buffers of 1.6 payloads. Carriers defer the upload nine times. | Expected failure |
+| 3061000050 (rule 5) | Three carriers with such buffers defer it. On a link of 0.34 kbit/s, its last two parts then miss their departure. | Expected failure |
+| 3500000017 (F2) | The staleness limit is 1, and the job has 27 cold starts. Each result of two relays is refused or lost to a crash. | Expected failure |
+| 3240000101 | It has no violation any more. | |
+| 3577000002 (a failed job) | Lost disks have destroyed a version. A relay with an old disk asks for an outcome, whose search needs replies from all former holders within one term, and the split core never reaches them all. The drain waits for that relay until the plan's file ends. | Open. The seed passes since the readmission's rules changed its timing. |

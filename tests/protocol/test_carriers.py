@@ -27,7 +27,7 @@ from orbitsplit.protocol.consensus.record import Outcome, encode
 from orbitsplit.protocol.context import Effects
 from orbitsplit.protocol.custody.carrier import SatelliteCarrier
 from orbitsplit.protocol.custody.carrier_choice import Choice
-from orbitsplit.protocol.custody.handover import Handover
+from orbitsplit.protocol.custody.handover import Copy, Handover
 from orbitsplit.protocol.custody.relay import CarriedRelay
 from orbitsplit.protocol.custody.status import StatusPublisher
 from orbitsplit.protocol.stored import read_record
@@ -316,16 +316,29 @@ def test_relay_chooses_its_carrier_again_when_a_station_returns(tmp_path, monkey
     assert choices == [((station,), 0), ((), 0)]
 
 
-def test_relay_asks_for_later_statuses_while_a_station_is_silent(tmp_path):
-    world = build_world(create_ground_scenario(tmp_path, "ring"))
+def test_relay_uploads_a_further_copy_when_a_station_returns(tmp_path):
+    world = build_world(create_ground_scenario(tmp_path))
     relay = Node(world, world.node_table.relays[0], lambda context: CarriedRelay(context, True))
     contribution = Contribution(create_header(0, PAYLOAD), (), 0)
     relay.program.upload = Upload(relay.context, contribution, PAYLOAD)
-    relay.program._get_handover().first_arrival_us = 0
+    relay.program._get_handover()._copies.append(Copy(9000 * SECOND_US, frozenset([5])))
+    relay.context.record_silent_stations(0, (world.node_table.stations[0],))
+    assert relay.deliver_message(0, m.StatusReply(1, 0, -1, None, -1, ()), m.CustodyRequest)
+
+
+@pytest.mark.parametrize("arrival_us", [0, 9000 * SECOND_US])
+def test_relay_asks_for_later_statuses_while_a_station_is_silent(tmp_path, arrival_us):
+    world = build_world(create_ground_scenario(tmp_path, "ring"))
+    relay = Node(world, world.node_table.relays[0], lambda context: CarriedRelay(context, True))
+    contribution = Contribution(create_header(0, PAYLOAD), (), arrival_us)
+    relay.program.upload = Upload(relay.context, contribution, PAYLOAD)
+    relay.program._get_handover().first_arrival_us = arrival_us
+    relay.program._prefetches = not arrival_us  # A prefetch would ask for a status too.
     reply = m.StatusReply(0, 0, -1, None, -1, (world.node_table.stations[0],))
-    assert f"confirmed_us={WINDOW_S * SECOND_US // 2}," in repr(
-        relay.deliver_message(0, reply, m.StatusQuery)
-    )
+    queries = relay.deliver_message(0, reply, m.StatusQuery)
+    if arrival_us:  # No outcome is due, so it asks only once such a status can exist.
+        queries = relay.run_for(2 * WINDOW_S, m.StatusQuery)
+    assert f"confirmed_us={WINDOW_S * SECOND_US // 2}," in repr(queries)
 
 
 def test_few_queued_bytes_cost_no_further_step_on_an_open_link(world):
@@ -444,6 +457,7 @@ def create_known_miss(seed, cause):
         pytest.param(3299000067, id="deferred_relay_skips_carriers_with_space"),
         pytest.param(3048001114, id="moved_sensors_wait_for_a_slow_download"),
         pytest.param(3149000014, id="staleness_limit_of_one"),
+        pytest.param(3577000367, id="first_receipt_is_lost_three_times"),
         create_known_miss(3520010027, "moved_sensors_wait_for_a_later_status"),
         create_known_miss(3649000068, "idle_relays_finish_a_superseded_download"),
         create_known_miss(3270010333, "region_queues_for_buffers_of_one_payload"),
@@ -457,6 +471,9 @@ def create_known_miss(seed, cause):
         pytest.param(3147002020, id="later_carrier_has_a_full_buffer"),
         create_known_miss(3000003220, "staleness_limit_below_the_cycle"),
         create_known_miss(3564000018, "crashes_postpone_the_first_merge_beyond_the_stop"),
+        create_known_miss(3500000017, "crashes_and_a_staleness_limit_of_one"),
+        create_known_miss(3061000050, "full_buffers_defer_an_upload_three_times"),
+        create_known_miss(3077000420, "full_buffers_defer_an_upload_without_a_fault"),
     ],
 )
 def test_carriers_meet_every_deadline(seed):

@@ -6,6 +6,7 @@ the whole upload begins again.
 The carriers of that copy are then *suspects*, as are those that do not answer. No status says which
 satellite is down, or when it returns. So a relay with a suspect no longer waits for a better pass.
 It uploads to the next carrier, and again to each that arrives before its unsuspected copies.
+Such further copies also follow a change of the routes.
 """
 
 from typing import NamedTuple
@@ -42,6 +43,7 @@ class Handover:
         self.first_arrival_us = NEVER_US  # the earliest planned one of any attempt
         self._copies: list[Copy] = []  # that are not overdue
         self._suspects: set[int] = set()
+        self._has_new_routes = False  # since a copy's carrier was chosen
         # After the first full buffer, one deadline admits all the passes that its region needs.
         self._has_met_full_buffer, self._pass_count = False, 1
         self._restart_upload()
@@ -71,6 +73,7 @@ class Handover:
 
     def handle_route_change(self) -> None:
         """Choose the carrier again, because a station has fallen silent or has returned."""
+        self._has_new_routes |= bool(self._copies or self._is_sending)
         if not self._is_sending:
             self._deadline_us = self._timeout_us = 0
             self._limits = {key: item._replace(arrival_us=0) for key, item in self._limits.items()}
@@ -78,6 +81,8 @@ class Handover:
     def handle_receipt(self, satellite: int, receipt: m.PendingReceipt) -> None:
         context = self._context
         is_repeat = any(satellite in item.carriers for item in self._copies)
+        if receipt.start > self._stored_count:  # Only the receipt of the earlier bytes may be lost.
+            self.first_arrival_us = min(self.first_arrival_us, receipt.arrival_us)
         if is_repeat or not receipt.start <= self._stored_count < receipt.end:
             return
         is_late = receipt.arrival_us > self._deadline_us + context.timing.pass_window_us
@@ -138,7 +143,8 @@ class Handover:
     def advance_upload(self, last_served_us: int, is_overdue: bool = False) -> int:
         """Send the request that is due, if any. Return when to be called again."""
         context, upload, header = self._context, self.upload, self.upload.header
-        is_cautious = bool(self._suspects) and not has_small_buffers(context.environment)
+        may_copy = bool(self._suspects or (self._copies and self._has_new_routes))
+        is_cautious = may_copy and not has_small_buffers(context.environment)
         if self._copies and not is_cautious:
             return NEVER_US
         if upload.is_stale and not self.is_query:

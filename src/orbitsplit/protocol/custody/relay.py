@@ -276,10 +276,11 @@ class CarriedRelay(Relay):
         confirmed_us = min(
             self._oldest_nonce_us, handover.get_overdue_us() if handover else NEVER_US
         )
-        if handover and context.silent_stations:  # A later status can show that one has returned.
-            confirmed_us = min(confirmed_us, context.status_us + window_us // 2)
         # No earlier status is of use. The plan's hops are slower than the real ones.
         news_us = self._oldest_nonce_us
+        if handover and context.silent_stations:  # A later status can show that one has returned.
+            confirmed_us = min(confirmed_us, context.status_us + window_us // 2)
+            news_us = min(news_us, confirmed_us)
         if handover and handover.upload.header.defect:  # The next attempt needs only the refusal.
             news_us = 0
         elif handover:  # With an earlier outcome, the relay would still wait for a version.
