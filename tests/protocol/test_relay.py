@@ -20,6 +20,7 @@ from tests.seeded.split_scenarios import format_group
 from orbitsplit.protocol.aggregation.ledger import Ledger
 from orbitsplit.protocol.consensus.record import Outcome
 from orbitsplit.records import events
+from orbitsplit.scenario import apply_overrides
 from orbitsplit.simulation.cold_start import create_first_write
 from orbitsplit.simulation.world import build_world
 from orbitsplit.units import SECOND_US
@@ -37,29 +38,45 @@ def test_a_rolled_back_relay_learns_its_acknowledgement_again(tmp_path):
     assert not select_rows(history, events.ContributionSuperseded)
 
 
-def test_outcome_waits_for_paused_holders_although_six_successors_were_replaced(tmp_path):
-    """Only the first three holders have the version that merged the rolled-back relay's work."""
+def simulate_late_query(directory, holder_faults):
+    """Relay 0 restarts at 7,950 s with an old disk, whose contribution an early version has merged."""
     faults = [
         {"kind": "link_outage", "targets": ["relay-0"], "at_s": 1445, "duration_s": 480},
         {"targets": ["relay-0"], "at_s": 2450, "duration_s": 5500, "disk": "old"},
-        {"kind": "pause", "targets": ["archive"] * 3, "at_s": 4000, "duration_s": 5000},
-        *(
-            {"kind": "pause", "targets": ["archive"] * 2, "at_s": at_s, "duration_s": 1500}
-            for at_s in (4400, 4900, 5400)
-        ),
+        *holder_faults,
     ]
     settings = {"faults": faults, "round.duration_s": 480}
-    scenario = create_ring_scenario(tmp_path, relay_count=4, overrides=settings)
-    rows = format_group(range(15), 0, 20_000, 10_000)
-    for (index, start_s), relay in itertools.product(enumerate(range(0, 20_000, 300)), range(4)):
+    scenario = create_ring_scenario(directory, relay_count=4, overrides=settings)
+    rows = format_group(range(15), 0, 40_000, 10_000)
+    for (index, start_s), relay in itertools.product(enumerate(range(0, 40_000, 300)), range(4)):
         names = f"satellite-{5 + index % 5 if index else 0}", f"relay-{relay}"
         rows += contact_plans.format_contact(*names, start_s, start_s + 300, 64)
-    contact_plans.write_contact_plan(tmp_path / "plan.csv", rows)
-    trial = create_trial(scenario, 10_000)
+    contact_plans.write_contact_plan(directory / "plan.csv", rows)
+    trial = create_trial(apply_overrides(scenario, {"stop.max_commit_gap_s": 3000}), 10_000)
     trial.simulate()
+    return trial
+
+
+def test_outcome_waits_for_paused_holders_although_six_successors_were_replaced(tmp_path):
+    """Only the first three holders have the version that merged the rolled-back relay's work."""
+    pauses = [
+        {"kind": "pause", "targets": ["archive"] * 2, "at_s": at_s, "duration_s": 1500}
+        for at_s in (4400, 4900, 5400)
+    ]
+    first = {"kind": "pause", "targets": ["archive"] * 3, "at_s": 4000, "duration_s": 5000}
+    trial = simulate_late_query(tmp_path, [first, *pauses])
     assert trial.world.branch_counts["archive_holder_replaced"] >= 9
     assert trial.world.branch_counts["outcome_from_archive"]
     assert not select_rows(trial.read_history(), events.ContributionSuperseded)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a lost holder looks like a paused one"
+)
+def test_rolled_back_relay_trains_again_after_the_loss_of_all_holders(tmp_path):
+    trial = simulate_late_query(tmp_path, [{"targets": ["archive"] * 3, "at_s": 4000}])
+    starts = select_rows(trial.read_history(), events.TrainingStarted)
+    assert any(row.relay == 0 and row.time_us > 7950 * SECOND_US for row in starts)
 
 
 @pytest.mark.parametrize(
