@@ -135,3 +135,5 @@ With 14 other seeds for the trial's generator of kills, the same scenario violat
 | 3500000017 (F2) | The staleness limit is 1, and the job has 27 cold starts. Each result of two relays is refused or lost to a crash. | Expected failure |
 | 3240000101 | It has no violation any more. | |
 | 3577000002 (a failed job) | Lost disks have destroyed a version. A relay with an old disk asks for an outcome, whose search needs replies from all former holders within one term, and the split core never reaches them all. The drain waits for that relay until the plan's file ends. | Open. The seed passes since the readmission's rules changed its timing. |
+
+Seed 3564000018 passes again since these changes, probably because its kills were drawn again. Its cause is not fixed, and 3500000017 is the expected failure for it.

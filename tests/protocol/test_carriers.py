@@ -470,7 +470,7 @@ def create_known_miss(seed, cause):
         pytest.param(3399000032, id="outage_ends_just_before_the_deadline"),
         pytest.param(3147002020, id="later_carrier_has_a_full_buffer"),
         create_known_miss(3000003220, "staleness_limit_below_the_cycle"),
-        create_known_miss(3564000018, "crashes_postpone_the_first_merge_beyond_the_stop"),
+        pytest.param(3564000018, id="crashes_postpone_the_first_merge"),
         create_known_miss(3500000017, "crashes_and_a_staleness_limit_of_one"),
         create_known_miss(3061000050, "full_buffers_defer_an_upload_three_times"),
         create_known_miss(3077000420, "full_buffers_defer_an_upload_without_a_fault"),
