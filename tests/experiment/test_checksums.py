@@ -2,6 +2,7 @@
 
 import os
 import shutil
+from unittest.mock import Mock
 
 import pytest
 from tests.cli.conftest import start_command  # noqa: F401
@@ -19,6 +20,7 @@ from orbitsplit.experiment.saved_verdict import load_saved_verdict
 from orbitsplit.records.checksums import RecordChecker
 from orbitsplit.records.events import TrainingStopped
 from orbitsplit.records.log import LogWriter
+from orbitsplit.records.machine import MachineIdentity, record_machine
 
 PAYLOADS = ["record.payloads=true"]
 
@@ -117,13 +119,15 @@ def test_damaged_verdict_is_not_current(complete_directory, tmp_path):
     [
         *("history/reader.log", "links/satellite-0.log", "run.json", "versions/000002.json"),
         *("audit/000002.*", "payloads/by-digest/*", "checkpoints/0*/index", "checkpoints/blobs/*"),
+        "machine.json",
     ],
 )
 def test_damaged_checkpoint_is_not_copied(killed_directory, tmp_path, pattern):
     directory = shutil.copytree(killed_directory, tmp_path / "run")
+    record_machine(directory, MachineIdentity("cpu", "build", "digest"))
     assert pack_checkpoint(directory, {})
     for path in directory.glob(pattern):
-        flip_bit(path, 10)
+        flip_bit(path, 20 if pattern == "machine.json" else 10)  # It stays valid JSON.
     assert pack_checkpoint(directory, {}) is None
 
 
@@ -133,6 +137,7 @@ def test_damaged_checkpoint_is_not_copied(killed_directory, tmp_path, pattern):
         ("metrics.csv", truncate_file),
         ("metrics.csv", flip_bit),
         ("run.json", truncate_file),
+        ("machine.json", lambda path: flip_bit(path, path.read_bytes().index(b'"cpu":"') + 7)),
         ("history/reader.log", flip_bit),
         ("history/sensors-0.log", flip_bit),
         ("audit/000001.safetensors", flip_bit),
@@ -160,6 +165,18 @@ def test_local_job_repeats_what_was_damaged(
     command.expect_exit(0)
     assert_same_record(directory, complete_directory)
     assert RecordChecker(directory).list_defects() == set()
+
+
+def test_worker_publishes_no_damaged_machine_record(tmp_path, monkeypatch):
+    tasks, worker = pytest.importorskip("orbitsplit.experiment.cluster.tasks"), Mock()
+    monkeypatch.setattr(tasks.distributed, "get_worker", lambda: worker)
+    monkeypatch.setattr(tasks, "_callers", {"session": ("key", None)})
+    record_machine(tmp_path, MachineIdentity("cpu", "build", "digest"))
+    publisher = tasks._ProgressPublisher("session", "id", tmp_path)
+    for is_intact in (True, False):
+        publisher.publish_progress(is_computed=False)
+        assert (b"machine.json" in worker.log_event.call_args.args[1]) == is_intact
+        flip_bit(tmp_path / "machine.json")
 
 
 @pytest.mark.parametrize("later_count", [0, 2])

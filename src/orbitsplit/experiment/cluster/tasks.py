@@ -47,7 +47,7 @@ from orbitsplit.experiment.executor import Task, TaskResult
 from orbitsplit.experiment.job.checkpoint_request import request_checkpoints
 from orbitsplit.experiment.local_executor import build_server_environment
 from orbitsplit.experiment.task_runner import POLL_INTERVAL_S
-from orbitsplit.records.checksums import amend_summary
+from orbitsplit.records.checksums import RecordChecker, amend_summary, hash_bytes
 from orbitsplit.records.files import link_or_copy_file, write_atomically
 from orbitsplit.records.layout import (
     CHECKPOINT_COPY_DIRECTORY,
@@ -574,13 +574,18 @@ class _ProgressPublisher:
 
     def __init__(self, session: Session, attempt_id: str, directory: Path) -> None:
         self._session, self._attempt_id, self._directory = session, attempt_id, directory
-        self._sent_metrics, self._caller_key = b"", None
+        self._sent_metrics, self._caller_key, self._intact_machine = b"", None, b""
 
     def publish_progress(self, is_computed: bool) -> None:
         """`is_computed` tells the launcher that the machine has room for the next job."""
         directory = self._directory
         paths = [directory / name for name in PROGRESS_FILE_NAMES]
         files = {path.name: path.read_bytes() for path in paths if path.exists()}
+        if (machine := files.get(MACHINE_FILE, self._intact_machine)) != self._intact_machine:
+            if RecordChecker(directory).matches_checksum(MACHINE_FILE, hash_bytes(machine)):
+                self._intact_machine = machine
+            else:  # It would replace the launcher's.
+                del files[MACHINE_FILE]
         metrics, caller_key = files.pop(METRICS_FILE, b""), _callers[self._session][0]
         # A launcher that was cut off has missed events, and calls `serve_session` again.
         is_appended = caller_key == self._caller_key and metrics.startswith(self._sent_metrics)

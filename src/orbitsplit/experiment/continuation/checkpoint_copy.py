@@ -270,6 +270,8 @@ def _fill_update(
     for path in (layout.CLOCK_FILE, layout.MACHINE_FILE):  # A cold start needs the first.
         if path == layout.CLOCK_FILE or (directory / path).exists():
             msgspec.json.decode(content := (directory / path).read_bytes())
+            if path == layout.MACHINE_FILE and checker.hash_record(path) != hash_bytes(content):
+                raise JobError(f"{path} differs from its checksum")
             state[path] = compress_content(content)
     update.byte_counts, update.state = sizes, msgspec.msgpack.encode(state)
 

@@ -62,7 +62,7 @@ from orbitsplit.experiment.job.evaluator import count_evaluators
 from orbitsplit.experiment.job.final_check import repeat_first_computations
 from orbitsplit.experiment.job.final_records import (
     check_final_records,
-    read_intact_run_file,
+    read_fixed_files,
     restore_fixed_files,
 )
 from orbitsplit.experiment.job.prefetcher import PlanPrefetcher
@@ -203,7 +203,7 @@ class JobCoordinator:
         """`started` holds the wall time and the CPU time at which the job began."""
         self._world = world
         self._directory = run_directory
-        self._run_file = read_intact_run_file(run_directory)
+        self._fixed_files = read_fixed_files(run_directory)
         self._store = store
         self._start = start
         self._replay = start.replay  # until it has caught up
@@ -326,7 +326,7 @@ class JobCoordinator:
         self._event_log.close()
         self._availability_log.close()
         remove_own_entries(self._directory, SNAPSHOT_DIRECTORY)
-        restore_fixed_files(world, self._directory, self._run_file)
+        restore_fixed_files(world, self._directory, self._fixed_files)
         if not failure:
             self._store.retain_checkpoints(select_start_points(self._store.checkpoints))
             release_rewound_records(self._directory, None)

@@ -25,18 +25,19 @@ _REWRITTEN_PREFIXES = (
 _REPLAYED_PREFIXES = (*layout.REPLAYED_ENTRIES, layout.VERSION_DIRECTORY, layout.AUDIT_DIRECTORY)
 
 
-def read_intact_run_file(run_directory: Path) -> bytes | None:
-    """Return run.json, or None unless its checksum shows that it is intact."""
-    content = (run_directory / layout.RUN_FILE).read_bytes()
-    is_intact = RecordChecker(run_directory).matches_checksum(layout.RUN_FILE, hash_bytes(content))
-    return content if is_intact else None
+def read_fixed_files(run_directory: Path) -> dict[str, bytes]:
+    """Return run.json and machine.json, by name, if their checksums show that they are intact."""
+    checker, names = RecordChecker(run_directory), (layout.RUN_FILE, layout.MACHINE_FILE)
+    intact_names = (name for name in names if checker.hash_record(name) != DAMAGED)
+    return {name: (run_directory / name).read_bytes() for name in intact_names}
 
 
-def restore_fixed_files(world: World, run_directory: Path, run_file: bytes | None) -> None:
-    """Repair the files that no later attempt would write. `run_file` is that of this one's start."""
+def restore_fixed_files(world: World, run_directory: Path, contents: dict[str, bytes]) -> None:
+    """Repair the files that no later attempt would write. `contents` is from this one's start."""
     checker = RecordChecker(run_directory)
-    if run_file and checker.hash_record(layout.RUN_FILE) != hash_bytes(run_file):
-        write_record(run_directory, layout.RUN_FILE, run_file)
+    for name, content in contents.items():
+        if checker.hash_record(name) != hash_bytes(content):
+            write_record(run_directory, name, content)
     if checker.hash_record(layout.ARRIVALS_FILE) == DAMAGED:
         (run_directory / layout.ARRIVALS_FILE).unlink(missing_ok=True)
         record_arrivals(world, run_directory)
