@@ -20,7 +20,7 @@ from orbitsplit.experiment.saved_verdict import load_saved_verdict
 from orbitsplit.records.checksums import RecordChecker
 from orbitsplit.records.events import TrainingStopped
 from orbitsplit.records.log import LogWriter
-from orbitsplit.records.machine import MachineIdentity, record_machine
+from orbitsplit.records.machine import MachineIdentity, record_machine, summarize_machine_record
 
 PAYLOADS = ["record.payloads=true"]
 
@@ -177,6 +177,14 @@ def test_worker_publishes_no_damaged_machine_record(tmp_path, monkeypatch):
         publisher.publish_progress(is_computed=False)
         assert (b"machine.json" in worker.log_event.call_args.args[1]) == is_intact
         flip_bit(tmp_path / "machine.json")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no other file has the machines")
+def test_resume_does_not_trust_a_damaged_machine_record(tmp_path):
+    record_machine(tmp_path, identity := MachineIdentity("cpu", "build", "digest"))
+    flip_bit(tmp_path / "machine.json", 20)
+    record_machine(tmp_path, identity)
+    assert not summarize_machine_record(tmp_path)["digests_may_differ"]
 
 
 @pytest.mark.parametrize("later_count", [0, 2])

@@ -10,9 +10,8 @@ from orbitsplit.records.layout import LOCK_FILE
 from orbitsplit.records.ownership import list_entries
 
 
-@pytest.mark.parametrize("mask", ["022", "027"])
-@pytest.mark.parametrize("join", [False, True])
-def test_group_may_write_the_records_of_a_job(study, mask, join):
+def run_shared_sweep(study, mask, join):
+    """Return the output directory's group, which is not the user's primary one if that is possible."""
     groups = {12345} if os.geteuid() == 0 else set(os.getgroups()) - {os.getegid()}
     group_id = min(groups, default=os.getegid())
     study.output.mkdir()
@@ -25,6 +24,21 @@ def test_group_may_write_the_records_of_a_job(study, mask, join):
         study.run_sweep(join=join)
     finally:
         os.umask(former_mask)
+    return group_id
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="it needs a second group")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy keeps its source's group")
+def test_group_may_read_the_artifacts_of_a_job(study):
+    group_id = run_shared_sweep(study, "027", join=True)
+    (path,) = study.output.glob("jobs/seed-1/artifacts/*/*/note.txt")
+    assert path.stat().st_gid == group_id
+
+
+@pytest.mark.parametrize("mask", ["022", "027"])
+@pytest.mark.parametrize("join", [False, True])
+def test_group_may_write_the_records_of_a_job(study, mask, join):
+    group_id = run_shared_sweep(study, mask, join)
     directory = study.output / "jobs/seed-1"
     names = [*list_entries(directory).own, LOCK_FILE, "nodes/relay-0/node.store"]
     paths = {directory.parent, *directory.glob("**"), *(directory / name for name in names)}
