@@ -27,12 +27,10 @@ def run_shared_sweep(study, mask, join):
     return group_id
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="it needs a second group")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy keeps its source's group")
 def test_group_may_read_the_artifacts_of_a_job(study):
     group_id = run_shared_sweep(study, "027", join=True)
-    (path,) = study.output.glob("jobs/seed-1/artifacts/*/*/note.txt")
-    assert path.stat().st_gid == group_id
+    path = min(study.output.glob("jobs/seed-1/artifacts/*/*/note.txt"))
+    assert path.stat().st_gid == group_id and path.stat().st_mode & stat.S_IRGRP
 
 
 @pytest.mark.parametrize("mask", ["022", "027"])
