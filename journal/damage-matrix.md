@@ -19,6 +19,12 @@ The commands are forks of one process that has imported the simulator, which sav
 No command returned a wrong version. `recover` failed only if the damaged disk was a version's third lost copy, and no damaged disk refused a continuation.
 Besides those 14 wrong errors, `verify` and `history` had 14, among their 2,016 outcomes. The causes were [a damaged line of the checksums](bugs/damaged-checksum-line-failed-resume.md), [a damaged summary](bugs/damaged-summary-counted-as-complete.md), and [errors without the file's name](bugs/errors-omitted-the-damaged-file.md).
 
+| Further cases | Count | Result |
+|---|---|---|
+| Those files again after the fixes, and a disk's index | 97 | Three refusals still take a flipped key of `inputs.json` for a changed setting. |
+| A factory's snapshot and probes, and payloads | 24 | No wrong version. Two refusals for a damaged `snapshot/inputs.jsonl` do not name it. |
+| A running job's disk: a root, the record, a version's entry, or an older copy. Two other holders are lost at the job's end, over 3W later. | 17 | `recover` returns every version. |
+
 In 21 cases, `history` printed only the rows before the damage of an interrupted job's unsynced log, and exited with 0. A power loss leaves the same bytes, and an error would then make that history unreadable, so this stays. `verify` calls such a run `partial`.
 
 ## Earlier releases
@@ -28,11 +34,15 @@ In 21 cases, `history` printed only the rows before the damage of an interrupted
 | Written by | Built-in model | A factory with BatchNorm, lossy links, moving sensors and crashes |
 |---|---|---|
 | Each of the five releases, finished and killed | 10 of 10 pass | 10 of 10 pass |
+| Sweeps of releases 1 to 5, of 1, 3 and 5, of 2 and 4, and of 4 and 5, finished and killed | 6 of 6 pass | 4 of 4 pass |
 
-Release ce4b07bf refused the sweeps that 5a3c2b2 had begun and a later release had extended. This release continues them.
+Each release extends the sweep and adds a seed. The other sweeps were not run, for lack of time.
+A job of format 1 that cdc722c has extended reads as `format 2` in `formulas`: its `run.json` no longer has the first format.
+
+Release ce4b07bf refused the built-in model's sweeps that 5a3c2b2 had begun and a later release had extended, so two of those six were not killed. This release continues them.
 
 ## The manual of ce4b07bf
 
 Its own tests of the guide's commands and of `examples/` pass on this release. So do the scenario and Python blocks of its reference, on a fleet of 6 relays.
 A sweep and its reports gave 2,142 items under that release: functions, parameters, options, defaults, files, columns and typed JSON keys. This release has every one.
-The commands for Dask, Slurm and the pretrained model were not run.
+The guide's `watch` and `--cluster` commands work too, on one Dask worker with TLS. The Slurm script and the pretrained model were not run.
