@@ -6,7 +6,7 @@
 
 **Cause.** The version was checked once, and a loss was recorded by address. `Future.exception` returns an error that `Future.result` had raised.
 
-**Fix.** Each connection's scheduler is checked before its workers are listed. A loss belongs to the worker's profile, which a new probe replaces. A clean-up's unexpected error is raised, after the connections are closed. The caller now also tells `close` whether it was interrupted.
+**Fix.** Each connection's scheduler is checked before its workers are listed. A loss belongs to the worker's profile, which a new probe replaces. A clean-up's unexpected error is raised, after the connections are closed. The caller now also tells `close` whether it was interrupted, and no error of a closing Dask client ends the command.
 
 **Cost.** One call for each connection.
 

@@ -242,6 +242,23 @@ def test_job_fails_if_the_only_workers_disk_is_read_only(start_sweep, tmp_path):
     assert "Read-only" in read_json(tmp_path / "sweep/jobs/seed-1/summary.json")["reason"]
 
 
+def test_job_is_repeated_if_its_only_worker_damages_its_scenario(start_sweep, tmp_path):
+    source = f"""
+import pathlib
+from orbitsplit.experiment.cluster import tasks
+
+def run_task(session, task, *arguments, run_any_task=tasks._run_task):
+    if task.kind == "job" and not (marker := pathlib.Path({str(tmp_path / "damaged")!r})).exists():
+        marker.touch()
+        pathlib.Path(task.directory, "scenario.toml").write_text("<")
+    return run_any_task(session, task, *arguments)
+
+tasks._run_task = run_task
+"""
+    assert start_sweep(source, has_other_worker=False).wait(WAIT_TIMEOUT_S) == 0
+    assert (tmp_path / "damaged").exists()
+
+
 # Only the hosts of a spread job find this worker's disk full, once the marker exists.
 FULL_NODE_DISKS = """
 import errno, os, sys

@@ -82,3 +82,16 @@ def test_finalizer_of_a_client_does_not_wait_for_the_start_of_another(cluster):
         with distributed.utils.LoopRunner._lock:
             is_done = wait([threads.submit(client.__del__)], REPLY_TIMEOUT_S).done
         assert is_done
+
+
+def test_error_of_a_closing_client_does_not_end_the_command(cluster, monkeypatch):
+    """Dask's `sync` raises this one if its task is cancelled, as during a reconnection."""
+
+    def close_and_fail(client, timeout_s):
+        distributed.Client.close(client, timeout_s)
+        raise UnboundLocalError
+
+    connection = SchedulerConnection(cluster.address)
+    monkeypatch.setattr(_Client, "close", close_and_fail)
+    connection.close()
+    assert not connection.is_connected()

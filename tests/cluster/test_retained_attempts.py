@@ -35,6 +35,7 @@ from tests.experiment.studies import format_strategy, write_study
 from orbitsplit.experiment.cluster import tasks
 from orbitsplit.experiment.cluster.job_key import create_job_key, is_superseded
 from orbitsplit.experiment.executor import Task
+from orbitsplit.records.checksums import RecordChecker
 
 FULL_LAUNCHER_DISK = """
 import errno
@@ -264,6 +265,29 @@ def test_worker_keeps_a_result_until_its_archives_are_read_back(study, cluster, 
         ["sha256sum", "-c", "--quiet", "checksums.sha256"], cwd=study.job_directory, check=True
     )
     wait_until(lambda: not study.list_results())
+
+
+FAILED_REPAIR = """
+if "sweep" in sys.orig_argv:
+    def repair_result(self, source):
+        raise OSError("the worker is silent")
+
+    record_copy.RecordCopy.repair_result = repair_result
+"""
+
+
+def test_worker_keeps_a_result_whose_repair_has_failed(study, cluster, tmp_path):
+    study.overrides = ["stop.max_versions=40", "runtime.checkpoint_interval_s=0.2"]
+    study.gate.allow_versions(1)
+    patch = patch_environment(tmp_path / "patch", FLIPPED_ARCHIVES + FAILED_REPAIR)
+    launcher = study.start_launcher(env=cluster.environment | patch)
+    disk_directory = study.job_directory / "checkpoints/copy/disks"
+    study.gate.advance_until(lambda: list(disk_directory.glob("*")), range(5, 35), WAIT_TIMEOUT_S)
+    study.gate.allow_versions()
+    launcher.wait(WAIT_TIMEOUT_S)
+    assert RecordChecker(study.job_directory).list_defects() and study.list_results()
+    study.start_launcher().wait(WAIT_TIMEOUT_S)
+    assert study.list_results()
 
 
 def test_duplicate_job_is_copied_after_the_repair_of_its_original(study, cluster, tmp_path):

@@ -248,7 +248,7 @@ class SchedulerConnection:
             self._reconnect_lock.release()
 
     def _close_client(self) -> None:
-        with contextlib.suppress(OSError, CancelledError, ValueError):
+        with contextlib.suppress(Exception):  # During a reconnection, Dask raises arbitrary types.
             self._current[0].close(CLOSE_TIMEOUT_S)
 
 

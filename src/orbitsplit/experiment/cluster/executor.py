@@ -174,7 +174,7 @@ class ClusterExecutor:
         with contextlib.closing(self._client), contextlib.closing(self._workers.links):
             if not is_interrupted:
                 self.wait_for_repairs()
-            self._retained.release_superseded()
+                self._retained.release_superseded()
             self._workers.finish_calls()
 
     def _prepare_waits(self, task: Task) -> None:
@@ -305,8 +305,8 @@ class ClusterExecutor:
 
     def _release_repaired_results(self) -> None:
         for thread in [thread for thread in self._repairs if not thread.is_alive()]:
-            job = self._repairs.pop(thread)
-            self._retained.release_result(job.request.key, job.result_attempt_id)
+            if (job := self._repairs.pop(thread)).is_repaired:
+                self._retained.release_result(job.request.key, job.result_attempt_id)
 
     def _convert_local_result(self, result: TaskResult) -> TaskResult:
         """Return the result of the task that the scheduler started."""

@@ -16,6 +16,7 @@ from orbitsplit.backends.cluster.archive import pack_files
 from orbitsplit.backends.cluster.pool_list import PoolList
 from orbitsplit.errors import InputError, JobError
 from orbitsplit.experiment.cluster import tasks
+from orbitsplit.experiment.cluster.attempt_store import RETAINED_PREFIX
 from orbitsplit.experiment.cluster.calls import WorkerCalls
 from orbitsplit.experiment.cluster.job_key import has_read_other_content
 from orbitsplit.experiment.cluster.pools import PoolGroup
@@ -102,6 +103,7 @@ class RemoteJob:
         self.result: TaskResult | None = None
         self.result_attempt_id = ""  # whose files are in the job's staging directory, if any are
         self._result_worker = ""
+        self.is_repaired = False  # once the thread of `start_repair` has succeeded
         self.former_attempts: Sequence[RetainedAttempt] = ()  # whose workers still have their files
         self.released_ids: set[str] = set()  # of those that have been deleted since
         self.source_ids: set[str] = set()  # of the retained attempts that it has tried to collect
@@ -220,8 +222,12 @@ class RemoteJob:
                 self._copy.repair_result(
                     Download(channel, self.result_attempt_id, contextlib.nullcontext)
                 )
+                self.is_repaired = True
             except tasks.WORKER_LOSS_ERRORS as error:
-                _logger.warning("%s: a damaged file cannot be replaced: %s", self._directory, error)
+                _logger.warning(
+                    "%s: a damaged file cannot be replaced: %s. Worker %s keeps its copy, in %s.",
+                    *(self._directory, error, worker, RETAINED_PREFIX + self.result_attempt_id),
+                )
 
         if not self._copy.unread_files:
             return None

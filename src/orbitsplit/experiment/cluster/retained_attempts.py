@@ -1,14 +1,17 @@
 """The launcher's index of the attempts whose files are on workers: its own, and earlier launchers'."""
 
+import contextlib
 from collections import defaultdict
 from collections.abc import Callable, Container, Iterable
 from pathlib import Path
 from typing import NamedTuple
 
+from orbitsplit.errors import InputError
 from orbitsplit.experiment.cluster import tasks
 from orbitsplit.experiment.cluster.attempt_store import AttemptRecord, AttemptState
 from orbitsplit.experiment.cluster.job_key import JobKey, is_superseded
 from orbitsplit.experiment.cluster.workers import WorkerTable
+from orbitsplit.records.checksums import RecordChecker
 from orbitsplit.records.layout import find_last_checkpoint
 from orbitsplit.records.run_id import read_run_id
 
@@ -79,12 +82,20 @@ class RetainedAttempts:
         )
 
     def release_superseded(self) -> None:
-        """Delete the attempts of every job that is complete on this machine."""
+        """Delete the attempts of every job that is complete and intact on this machine."""
+
+        def is_stored(record: AttemptRecord) -> bool:
+            directory = Path(record.job.directory)
+            with contextlib.suppress(InputError, OSError):
+                return (
+                    is_superseded(record.job, directory)
+                    and not RecordChecker(directory).list_defects()
+                )
+            return False
+
         self._add_listed_attempts()
         for run_id in list(self._attempts):
-            self._release_attempts(
-                run_id, lambda record: is_superseded(record.job, Path(record.job.directory))
-            )
+            self._release_attempts(run_id, is_stored)
 
     def _release_attempts(self, run_id: str, is_synced: Callable[[AttemptRecord], bool]) -> None:
         for attempt in self._list_reachable(run_id):

@@ -279,6 +279,10 @@ def _run_attempt(
         result = _run_task(session, task, publish_status, is_cancelled)
         if result.outcome == "lost" and (directory / DIVERGENCE_FILE).exists():  # the cold start
             result = _run_task(session, task, publish_status, is_cancelled)
+        if RecordChecker(directory).hash_record(SCENARIO_FILE) != hash_bytes(
+            scenario_text.encode()
+        ):
+            result = TaskResult(task=task, outcome="lost", reason=f"{SCENARIO_FILE} was damaged")
         publish_progress(is_computed=True)
         if result.outcome == "completed" and request.lost_machine_count is not None:
             _summarize_machine(directory, request.lost_machine_count)
