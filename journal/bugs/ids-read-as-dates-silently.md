@@ -14,8 +14,10 @@ Any number of up to five digits below a date counted as a day or a time. Six-dig
 
 ## Fix
 
-Below a date, only a valid week, day or time is skipped, so `4765` is a species. Six-digit directories that hold only compass directions or types of sound are refused.
+Possible ids that hold only compass directions are refused, and so are six-digit directories that hold only types of sound.
 Whenever several skipped numbers could be ids, the import's warning names them and its reading.
+
+Reading every number below a date that is no valid day or time as a species was tried and undone: an independent test showed that `DATE/0060/owl/` then gave the recorders as classes, without a message.
 
 Refusing all of those was rejected, because `260501/SPECIES/` is a documented layout. Telling `owl` from `marsh` needs a list of all species' names in every language, so that case keeps an expected failure.
 

@@ -402,7 +402,9 @@ def test_ids_that_look_like_dates_give_no_wrong_class(tmp_path, parent, ids):
     ("parents", "has_warning"),
     [("110124,110125", True), ("2026/1124,2026/1125", True), ("2026-05-01/180000,2026-05-01/190000", True),
      ("202605,202606", True), ("2026/0501,2026/1125", False), ("2025/11,2026/12", False),
-     ("20260501,20260502", False), ("2026/045,2026/366", False), ("2026/52,2026/53", False)],
+     ("20260501,20260502", False), ("2026/045,2026/366", False), ("2026/52,2026/53", False),
+     ("2026-05-01/0059,2026-05-01/0060", False), ("2026-05-01/4765,2026-05-01/480", True),
+     ("2026/26121,2026/26199", True), ("1999/9905,1999/9906", True)],
 )  # fmt: skip
 def test_import_names_the_dates_that_may_be_ids(tmp_path, parents, has_warning):
     names = [f"{parent}/{name}" for parent in parents.split(",") for name in ("owl", "wren")]
@@ -450,3 +452,14 @@ def test_start_of_a_recording_is_refused_only_if_it_may_be_an_offset(tmp_path, s
     for cells in ("5,8", "5.0 s,8.0 s", "0 days 00:00:05,0 days 00:00:08"):
         with pytest.raises(InputError, match="did you mean start_s"):
             find_recordings(write_index(tmp_path, header, f"a.wav,owl,{cells}"))
+
+
+@pytest.mark.parametrize("subject", ["recording", "session", "survey"])
+@pytest.mark.parametrize(
+    "pattern", ["{}_start_offset", "{}_segment_start", "{}_relative_start", "start_time_{}"]
+)
+def test_offset_within_a_recording_is_refused(tmp_path, subject, pattern):
+    create_files(tmp_path, ["a.wav"])
+    source = write_index(tmp_path, f"file,species,{pattern.format(subject)}", "a.wav,owl,5")
+    with pytest.raises(InputError, match="did you mean start_s"):
+        find_recordings(source)

@@ -46,16 +46,14 @@ _GROUP = re.compile(
     rf"|{_YEAR.pattern}|{_MONTH}|{_DATE.pattern}",
     re.IGNORECASE,
 )
-# A month, a week, a day or a time, below a date. Other digits are a date or a taxon's id.
-_DATE_PART = re.compile(r"\d\d?([-_.]\d\d){0,2}|[0-3]\d\d|[0-3]?\d([-_.]?[0-5]\d){1,2}")
+# A month, a day, a time or a recorder, below a date. Other six digits are a date or a taxon's id.
+_DATE_PART = re.compile(r"(?!\d{6})\d\d?([-_.]?\d\d){0,2}|[0-3]\d([0-5]\d){2}")
 _POSSIBLE_ID = re.compile(r"(?!(19|20)\d\d$)\d{3,6}")
 _YEAR_OR_MONTH = re.compile(r"(^|/)(19|20)\d\d([-_. /]?\d\d?)?$")  # at the end of a path
 _DATE_PATTERNS = ("%y%m%d", "%d%m%y", "%m%d%y", "%Y%m")  # of six digits
 _MAX_GAP_DAYS = 93  # between the dates of a quarterly survey
-_SOUND_OR_SITE = re.compile(
-    r"(?<![a-z])(song|call|alarm|drumming)s?(?![a-z])|^(north|south|east|west)(east|west)?$",
-    re.IGNORECASE,
-)
+_SOUND_TYPE = re.compile(r"(?<![a-z])(song|call|alarm|drumming)s?(?![a-z])", re.IGNORECASE)
+_DIRECTION = re.compile("(north|south|east|west)(east|west)?", re.IGNORECASE)
 
 _Parts = tuple[str, ...]
 
@@ -264,17 +262,20 @@ def _check_numeric_groups(directories: list[_Parts], depth: int, is_below_date: 
     names, children = {name for name, _ in pairs}, {child for _, child in pairs}
     parents = {"/".join(parts[:depth]) for parts in directories if len(parts) > depth}
     is_below_day = is_below_date and not all(map(_YEAR_OR_MONTH.search, parents))
-    if len(names) < 2 or all(len(name) != 6 or _YEAR.fullmatch(name) for name in names):
+    if len(names) < 2 or (is_below_day and min(names).startswith("0")):  # No id has a leading zero.
         return
-    if is_below_day and min(names).startswith("0"):  # A time, because an id has no leading zero.
-        return
-    if len(pairs) == len(children) and (not is_below_day or all(map(_SHORT_DATE.match, names))):
+    has_sites = all(map(_POSSIBLE_ID.fullmatch, names)) and all(map(_DIRECTION.fullmatch, children))
+    if all(len(name) != 6 or _YEAR.fullmatch(name) for name in names):
+        if not has_sites:
+            return
+        cause = "each subdirectory names a direction"
+    elif len(pairs) == len(children) and (not is_below_day or all(map(_SHORT_DATE.match, names))):
         cause = "it has no subdirectory in common with others like it"
     elif not is_below_day and all(
         _measure_median_gap(names, pattern) > _MAX_GAP_DAYS for pattern in _DATE_PATTERNS
     ):
         cause = "it and others like it are too far apart for the dates of a survey"
-    elif all(map(_SOUND_OR_SITE.search, children)):
+    elif has_sites or all(map(_SOUND_TYPE.search, children)):
         cause = "each subdirectory names a type of sound or a direction"
     else:
         return

@@ -83,8 +83,9 @@ _CHARGE_WORDS = {"level", "soc", "charge", "remaining", "cycles"}  # other subje
 # These have a height, a capacity or a data rate of their own.
 _OTHER_OBJECTS = {"wave", "snow", "fence", "cover", "sd", "card"}
 _OTHER_STREAMS = {"audio", "last", "fiber", "fibre", "serial", "file", "recordings"}
-# Their start is usually a date. The index's reader refuses one whose cells could be offsets.
-_OTHER_INTERVALS = {"deployment", "file", "recording", "session", "survey", "date", "utc"}
+_OTHER_INTERVALS = {"deployment", "file", "date", "utc"}  # Their start is no offset in a recording.
+# Usually a date. `data.index_times` refuses such a start if its cells could be offsets.
+_INTERVAL_BOUND = re.compile("(recording|session|survey)(start|begin|end|stop)(time)?")
 _PREPOSITION = re.compile(r"\b(?:above|below|over|at|in|of|per)\b")
 # These measure the subject that another word names, as in `pass_length_s` and `clip_length_s`.
 _MEASURES = {"length", "duration", "peak"}
@@ -179,7 +180,7 @@ def _score_match(name: str, column: str, table_words: Collection[str]) -> int:
     if not dimension:
         others |= _OTHER_DIMENSIONS.intersection(phrase)
         others |= _OTHER_INTERVALS.intersection(phrase) if own_words & {"start", "end"} else set()
-    if others - specific - common:
+    if others - specific - common or _INTERVAL_BOUND.fullmatch(normalize_column(name)):
         return 0
     measures = _MEASURES.intersection(words) - common
     subject_words = [word for word in words if word not in _FILLER_WORDS | measures]
