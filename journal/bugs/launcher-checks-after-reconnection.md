@@ -8,6 +8,8 @@
 
 **Fix.** Each connection's scheduler is checked before its workers are listed. A loss belongs to the worker's profile, which a new probe replaces. A clean-up's unexpected error is raised, after the connections are closed. The caller now also tells `close` whether it was interrupted, and no error of a closing Dask client ends the command.
 
+The first version asked a former connection's futures for their errors, which failed every sweep that had reconnected. An independent test found that; the mocks could not.
+
 **Cost.** One call for each connection.
 
 **Test.** `tests/cluster/test_workers.py` and `tests/cluster/test_paused_scheduler.py`.

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import os
 import signal
 from concurrent.futures import ThreadPoolExecutor, wait
 
@@ -95,3 +96,19 @@ def test_error_of_a_closing_client_does_not_end_the_command(cluster, monkeypatch
     monkeypatch.setattr(_Client, "close", close_and_fail)
     connection.close()
     assert not connection.is_connected()
+
+
+def test_clean_up_calls_are_awaited_after_a_reconnection(cluster):
+    with contextlib.closing(SchedulerConnection(cluster.address)) as connection:
+        table, former_id = WorkerTable(connection), connection.get_client_id()
+        table.start_call(worker := connection.list_workers()[0], os.stat, "absent")
+        table.finish_calls()
+        table.start_call(worker, len, None)
+        wait_until(lambda: all(call.done() for call in table._started_calls))
+        with pytest.raises(TypeError, match="len"):
+            table.finish_calls()
+        table.start_call(worker, int)
+        cluster.kill_scheduler()
+        cluster.restart_scheduler()
+        wait_until(lambda: connection.get_live_id() not in (None, former_id))
+        table.finish_calls()

@@ -120,7 +120,8 @@ def test_worker_that_restarts_at_its_address_gets_its_lost_job_again(table, tmp_
 
 def test_only_an_unexpected_error_of_a_clean_up_is_raised(table):
     def start_failing_call(error):
-        future = Mock(status="error", exception=lambda timeout: error)
+        future = Mock(status="error", result=Mock(side_effect=error))
+        table._client.fetch_result = lambda future, _: future.result()
         table._client.submit = lambda *_, **__: future
         table.start_call("a", print)
 

@@ -27,6 +27,7 @@ from orbitsplit.experiment.heartbeat import HeartbeatWriter
 STRAGGLER_TIMEOUT_S = 30.0  # for the other workers, once one has answered, if a job needs them all
 POLL_INTERVAL_S = 1.0
 START_POLL_INTERVAL_S = 0.05
+CALL_POLL_INTERVAL_S = 0.005
 LATE_TIMEOUT_S = 5.0  # without a heartbeat, after which a worker's jobs get second copies
 RETURN_TIMEOUT_S = 15.0  # for the other lost workers, after the last one that has returned
 MAX_CLOCK_STEP_S = 0.5  # a longer gap between two updates is the launcher's own pause
@@ -197,20 +198,22 @@ class WorkerTable:
             future = self._client.submit(function, *arguments, workers=[worker])
             with self._call_lock:
                 self._started_calls = [
-                    call for call in self._started_calls if call.status != "finished"
+                    call for call in self._started_calls if call.status in ("pending", "error")
                 ]
                 self._started_calls.append(future)
 
     def finish_calls(self) -> None:
         if self._client.is_connected():
-            _wait_for_futures(self._started_calls)
+            _wait_for_futures(self._client, self._started_calls)
 
     def release_run(self, run_id: str) -> None:
         """Have every worker delete a spanning job's files: now, or when a later command finds it."""
         self._client.set_metadata([ENDED_RUNS_KEY, run_id], True)
         self.update_workers(0)
         # `fire_and_forget` never releases a task that ended first, whose worker then cannot retire.
-        _wait_for_futures([self._submit_probe(worker) for worker in self.list_timely_workers()])
+        _wait_for_futures(
+            self._client, [self._submit_probe(worker) for worker in self.list_timely_workers()]
+        )
 
     def wait_for_workers(self, straggler_timeout_s: float = LATE_TIMEOUT_S) -> list[str]:
         """Wait for one worker, and for the others until `straggler_timeout_s` after the first ever."""
@@ -278,14 +281,18 @@ def _report_former_entries(worker: str, profile: tasks.MachineProfile) -> None:
     )
 
 
-def _wait_for_futures(futures: list[Any]) -> None:
-    """Raise an error that is caused neither by a worker's loss nor by its files."""
+def _wait_for_futures(client: SchedulerConnection, futures: list[Any]) -> None:
+    """Raise an error that is caused neither by a worker's loss nor by its files.
+
+    A former connection's futures are cancelled, and any call on their closed client would fail.
+    """
     deadline_s = time.monotonic() + LATE_TIMEOUT_S
     for future in futures:
-        with contextlib.suppress(InputError, JobError, *tasks.WORKER_LOSS_ERRORS):
-            timeout_s = max(deadline_s - time.monotonic(), START_POLL_INTERVAL_S)
-            if error := future.exception(timeout=timeout_s):
-                raise error
+        while not future.done() and time.monotonic() < deadline_s:
+            time.sleep(CALL_POLL_INTERVAL_S)
+        if future.status == "error":
+            with contextlib.suppress(InputError, JobError, *tasks.WORKER_LOSS_ERRORS):
+                client.fetch_result(future, "")
 
 
 def _get_scratch_error(future: Any) -> ScratchError | None:
