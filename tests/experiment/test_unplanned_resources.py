@@ -21,8 +21,8 @@ from tests.experiment.releases import OPTIONS
 from tests.experiment.studies import TINY_SCENARIO
 from tests.experiment.test_estimate_limits import count_file_bytes
 
-from orbitsplit import load_scenario, plan_job, run_job
-from orbitsplit.data import datasets
+from orbitsplit import InputError, load_scenario, plan_job, run_job
+from orbitsplit.data import clip_array, datasets
 from orbitsplit.data.datasets import load_dataset
 from orbitsplit.experiment import capacity
 from orbitsplit.experiment.capacity import (
@@ -36,6 +36,7 @@ from orbitsplit.experiment.executor import JobSize, Task
 from orbitsplit.experiment.output_directory import write_scenario
 from orbitsplit.experiment.preview.costs import estimate_costs, measure_job_size
 from orbitsplit.experiment.preview.forecast import forecast_job
+from orbitsplit.experiment.size_prediction import predict_job_size
 from orbitsplit.experiment.tasks import preload_inputs
 from orbitsplit.simulation.world import build_world
 from orbitsplit.system_limits import Allowance
@@ -319,3 +320,53 @@ def test_peak_disk_estimate_covers_the_payloads_on_carriers(tmp_path):
         progress_callback=lambda jobs: byte_counts.append(count_file_bytes(directory)),
     )
     assert max(byte_counts) <= 1.25 * estimate_job_costs(overrides)["peak_disk_byte_count"]
+
+
+@pytest.mark.parametrize(
+    ("dtype", "order", "channel_count", "max_copy_count"),
+    [
+        ("float32", "C", 1, 1),
+        ("float32", "F", 1, 2),
+        ("float32", "C", 3, 2),
+        ("float64", "C", 1, 3),
+        ("float64", "C", 3, 3),
+        ("uint8", "C", 1, 1.25),
+    ],
+)
+def test_predicted_size_is_the_peak_of_the_load(
+    monkeypatch, tmp_path, dtype, order, channel_count, max_copy_count
+):
+    monkeypatch.setattr(clip_array, "_CHUNK_VALUE_COUNT", 4096)  # The threads' buffers are small.
+    arrays = {}
+    for split, count in (("train", 4096 // channel_count), ("test", 40)):
+        images = np.random.default_rng(0).integers(0, 255, (count, channel_count, 32, 32))
+        arrays[f"{split}_images"] = images.astype(dtype, order)
+        arrays[f"{split}_labels"] = np.arange(count) % 4
+    np.savez(tmp_path / "calls.npz", **arrays)
+    scenario = load_scenario(TINY_SCENARIO, {"data.path": str(tmp_path / "calls.npz")})
+    size = predict_job_size(scenario)
+    tracemalloc.start()
+    try:
+        dataset = load_dataset(scenario)
+        _ = dataset.channels_last_train_images
+        peak_byte_count = tracemalloc.get_traced_memory()[1]
+    finally:
+        tracemalloc.stop()
+    assert peak_byte_count < (max_copy_count * 16 + 3) * MIB
+    assert size.dataset_byte_count == dataset.count_private_bytes()
+    assert abs(size.dataset_byte_count + size.loading_byte_count - peak_byte_count) < 2 * MIB
+
+
+@pytest.mark.parametrize(("dataset_mib", "loading_mib"), [(2000, 0), (250, 500)])
+def test_dataset_whose_load_exceeds_the_memory_is_refused(dataset_mib, loading_mib):
+    size = JobSize(40, 6, 4000, 52, dataset_key="calls", dataset_byte_count=dataset_mib * MIB)
+    if loading_mib:
+        size = replace(size, loading_byte_count=loading_mib * MIB)
+
+    def check_load(added_mib):
+        byte_count = USABLE_MEMORY_FRACTION * (dataset_mib + loading_mib + added_mib) * MIB
+        capacity.check_memory(size, Resources(998, 4, int(byte_count)), is_built_only=True)
+
+    check_load(170)
+    with pytest.raises(InputError, match="the data set needs"):
+        check_load(50)  # The fork server alone needs 60 MiB.

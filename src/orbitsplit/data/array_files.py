@@ -34,6 +34,7 @@ _READ_ERRORS = (
 )
 
 Arrays = dict[str, NDArray[Any]]
+Header = tuple[tuple[int, ...], bool, np.dtype[Any]]  # shape, fortran_order and dtype
 
 
 def read_arrays(
@@ -68,14 +69,13 @@ def read_arrays(
         return {name: _read_array(name, read_member, file) for name, file in selected.items()}
 
 
-def read_headers(path: Path) -> dict[str, tuple[tuple[int, ...], np.dtype[Any]]]:
-    """Return the shape and type of each array, without its values. Invalid input has none."""
+def read_headers(path: Path) -> dict[str, Header]:
+    """Return the header of each array, without its values. Invalid input has none."""
 
-    def read_header(stream: IO[bytes]) -> tuple[tuple[int, ...], np.dtype[Any]]:
+    def read_header(stream: IO[bytes]) -> Header:
         with stream:
             np.lib.format.read_magic(stream)
-            shape, _, dtype = np.lib.format.read_array_header_1_0(stream)
-        return shape, dtype
+            return np.lib.format.read_array_header_1_0(stream)
 
     with contextlib.suppress(InputError, *_READ_ERRORS):
         if path.is_dir():

@@ -65,8 +65,12 @@ class ClipArray:
         return [slice(start, start + step) for start in range(0, len(self), step)]
 
     def convert_all(self) -> NDArray[np.float32]:
-        """Threads share the page faults of the new array, which are half of the time to load it."""
-        images = np.empty(self.shape, np.float32)
+        """Overwrite `stored` if it is a writeable float32 array in C order, to avoid a second copy.
+
+        Threads share the page faults of a new array, which are half of the time to load it.
+        """
+        is_reusable = self.stored.dtype == np.float32 and self.stored.flags.carray
+        images = self.stored if is_reusable else np.empty(self.shape, np.float32)
 
         def convert_chunk(chunk: slice) -> None:
             images[chunk] = self[chunk]

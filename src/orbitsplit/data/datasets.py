@@ -119,23 +119,33 @@ class Dataset:
 _loaded_datasets: weakref.WeakSet[Dataset] = weakref.WeakSet()
 
 
-def predict_images(settings: Data) -> tuple[tuple[int, ...], int]:
-    """Return `input_shape`, or () if unknown, and a lower bound of `count_private_bytes`."""
+def predict_images(settings: Data) -> tuple[tuple[int, ...], int, int]:
+    """Return `input_shape`, `count_private_bytes`, and by how many bytes the load exceeds that.
+
+    They are empty if unknown.
+    """
     if settings.factory:
-        return (), 0
+        return (), 0, 0
     if settings.path is None:
         calls = settings.synthetic
         clip_count = calls.class_count * (calls.train_clips_per_class + calls.test_clips_per_class)
-        return (1, *calls.image_shape), 4 * clip_count * math.prod(calls.image_shape)
+        return (1, *calls.image_shape), 4 * clip_count * math.prod(calls.image_shape), 0
     headers = read_headers(Path(settings.path))
     splits = [headers[name] for split in SPLITS if (name := f"{split}_images") in headers]
     if not splits or len(shape := splits[0][0]) not in (3, 4):
-        return (), 0
-    byte_count = 4 * sum(math.prod(shape) for shape, _ in splits)
-    if byte_count > MAX_CONVERTED_BYTE_COUNT:
-        byte_count = sum(math.prod(shape) * dtype.itemsize for shape, dtype in splits)
-        byte_count *= not Path(settings.path).is_dir()
-    return (1, *shape[1:])[-3:], byte_count
+        return (), 0, 0
+    input_shape = (1, *shape[1:])[-3:]
+    byte_count = 4 * sum(math.prod(shape) for shape, _, _ in splits)
+    is_converted = byte_count <= MAX_CONVERTED_BYTE_COUNT
+    stored_byte_count = sum(
+        math.prod(shape) * dtype.itemsize
+        for shape, is_fortran, dtype in ([] if Path(settings.path).is_dir() else splits)
+        if not is_converted or is_fortran or dtype != np.float32  # See `convert_all`.
+    )
+    if not is_converted:
+        return input_shape, stored_byte_count, 0
+    copy_byte_count = 4 * math.prod(shape) * (input_shape[0] > 1)  # with the channels last
+    return input_shape, byte_count + copy_byte_count, max(stored_byte_count - copy_byte_count, 0)
 
 
 def load_dataset(scenario: Scenario, converted_path: Path | None = None) -> Dataset:

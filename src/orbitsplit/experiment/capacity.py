@@ -26,7 +26,6 @@ from orbitsplit.experiment.memory_estimate import (
     STANDING_HOST_BYTE_COUNT,
     TASK_BYTE_COUNT,
     estimate_command_bytes,
-    estimate_loading_bytes,
     estimate_process_bytes,
     estimate_round_bytes,
     estimate_state_bytes,
@@ -199,7 +198,8 @@ def estimate_job_resources(size: JobSize, process_count: int, machine: Resources
         estimate_verification_bytes(size, machine.core_count),
         max(estimate_verification_bytes(size, 1), machine.memory_byte_count // 2),
     )
-    byte_count = max(estimate_loading_bytes(size), demand.memory_byte_count, verified_byte_count)
+    loading_byte_count = TASK_BYTE_COUNT + size.loading_byte_count  # with the threads' buffers
+    byte_count = max(loading_byte_count, demand.memory_byte_count, verified_byte_count)
     return demand._replace(memory_byte_count=estimate_command_bytes([size]) + byte_count)
 
 
@@ -329,18 +329,22 @@ def check_memory(size: JobSize, machine: Resources, is_built_only: bool = False)
         estimate_command_bytes([size]) + estimate_world_bytes(size) if is_built_only else byte_count
     )
     available_byte_count = machine.memory_byte_count / USABLE_MEMORY_FRACTION
-    certain_byte_count = COMMAND_BYTE_COUNT + TASK_BYTE_COUNT
+    # A data set's size is exact, and the watch cannot stop its load, so it gets no tolerance.
+    certain_byte_count = COMMAND_BYTE_COUNT + TASK_BYTE_COUNT + size.dataset_byte_count
     free_byte_count = available_byte_count + LAUNCHER_BYTE_COUNT - certain_byte_count
-    if checked_byte_count - certain_byte_count > MAX_OVERESTIMATE_FACTOR * free_byte_count:
+    estimated_byte_count = (checked_byte_count - certain_byte_count) / MAX_OVERESTIMATE_FACTOR
+    if max(size.loading_byte_count, estimated_byte_count) > free_byte_count:
         remedy = "use a smaller model, batch or fleet"
         if 2 * size.mobility_byte_count > byte_count:
             remedy = (
                 f"the sensors' moves need {format_bytes(size.mobility_byte_count)}, so use fewer "
                 "mobile sensors or a longer mobility.mean_dwell_s"
             )
-        elif 2 * size.dataset_byte_count > byte_count:
+        elif (
+            2 * (data_byte_count := size.dataset_byte_count + size.loading_byte_count) > byte_count
+        ):
             remedy = (
-                f"the data set needs {format_bytes(size.dataset_byte_count)}, so set data.path to "
+                f"the data set needs {format_bytes(data_byte_count)}, so set data.path to "
                 "a directory of .npy files, which are memory-mapped"
             )
         raise InputError(

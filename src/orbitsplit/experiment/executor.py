@@ -38,6 +38,7 @@ class JobSize(msgspec.Struct, frozen=True):
     cache_byte_count: int = 0  # of memory, for a frozen front's activations
     dataset_key: str = ""  # Tasks with one key share `dataset_byte_count` bytes of images.
     dataset_byte_count: int = 0
+    loading_byte_count: int = 0  # of the stored images, until they are converted
     sensor_count: int = 0
     partition_byte_count: int = (
         0  # of memory, for the sensors' clips, arrival times and class proportions

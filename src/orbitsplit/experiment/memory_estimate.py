@@ -12,7 +12,6 @@ from orbitsplit.learning.memory import MAX_RETAINED_BYTE_COUNT, MIN_LARGE_VERSIO
 from orbitsplit.records.readers import estimate_reader_bytes
 
 MIB = 1 << 20
-MAX_CONVERTED_BYTE_COUNT = 256 * MIB  # as in data/datasets.py
 MIN_SHARED_BYTE_COUNT = MIB  # as in records/shared_blobs.py
 LAUNCHER_BYTE_COUNT = 30 * MIB  # when it measures the available memory
 COMMAND_BYTE_COUNT = LAUNCHER_BYTE_COUNT + 110 * MIB  # with the fork server
@@ -54,11 +53,6 @@ def estimate_command_bytes(sizes: Iterable[JobSize | None]) -> int:
         + PYTORCH_BYTE_COUNT * any(size.uses_pytorch for size in known_sizes)
         + sum(byte_count for key, byte_count in byte_counts.items() if key)
     )
-
-
-def estimate_loading_bytes(size: JobSize) -> int:
-    """Return the stored copy of a data set that is small enough to be converted as it loads."""
-    return size.dataset_byte_count * (size.dataset_byte_count <= MAX_CONVERTED_BYTE_COUNT)
 
 
 def estimate_process_bytes(size: JobSize) -> int:

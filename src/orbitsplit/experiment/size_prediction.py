@@ -28,9 +28,9 @@ def predict_job_size(scenario: Scenario) -> JobSize:
     )
     has_drawn_clips = data.replacement and not (data.partition_path or data.arrivals_path)
     clip_count = data.clips_per_sensor if isinstance(data.clips_per_sensor, int) else 0
-    dataset_byte_count = weight_count = 0
+    dataset_byte_count = loading_byte_count = weight_count = 0
     with contextlib.suppress(InputError):
-        input_shape, dataset_byte_count = predict_images(data)
+        input_shape, dataset_byte_count, loading_byte_count = predict_images(data)
         if input_shape and not (model.factory or model.frozen or model.local):
             children = list_children(model, input_shape, class_count=2)
             weight_count = sum(sum(child.list_tensor_sizes().values()) for child in children)
@@ -43,6 +43,7 @@ def predict_job_size(scenario: Scenario) -> JobSize:
         is_central=scenario.training.scheme == "central",
         dataset_key=get_dataset_key(scenario),
         dataset_byte_count=dataset_byte_count,
+        loading_byte_count=loading_byte_count,
         sensor_count=sensor_count,
         partition_byte_count=4 * sensor_count * clip_count * has_drawn_clips,
     )

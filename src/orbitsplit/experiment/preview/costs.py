@@ -13,6 +13,7 @@ import msgspec
 from orbitsplit.backends.blob_connection import can_share_blobs
 from orbitsplit.backends.isolation import runs_user_code
 from orbitsplit.backends.workers.sizing import choose_pool_size
+from orbitsplit.data.datasets import predict_images
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.capacity import (
     Resources,
@@ -99,6 +100,7 @@ def measure_job_size(world: World, workload: Workload | None = None) -> JobSize:
         cache_byte_count=cache.byte_count if (cache := world.learner.activation_cache) else 0,
         dataset_key=get_dataset_key(scenario),
         dataset_byte_count=dataset.count_private_bytes(),
+        loading_byte_count=predict_images(scenario.data)[2],
         sensor_count=world.sensors.count,
         partition_byte_count=_count_partition_bytes(world),
         logit_count=dataset.evaluated_clip_count
