@@ -6,6 +6,7 @@ import pytest
 
 from orbitsplit.experiment.report import parallel
 from orbitsplit.experiment.report.parallel import map_in_processes
+from orbitsplit.system_limits import Allowance
 
 
 @pytest.fixture(autouse=True)
@@ -34,3 +35,11 @@ def test_batch_of_a_dead_process_is_repeated():
 def test_error_is_raised_in_the_caller():
     with pytest.raises(ZeroDivisionError):
         map_in_processes(lambda item: 1 / item, [1, 0, 2])
+
+
+@pytest.mark.parametrize(("free_mib", "expected_count"), [(150, 1), (250, 2), (1000, 3)])
+def test_free_memory_limits_the_processes(monkeypatch, free_mib, expected_count):
+    """The figures of 307 classes took 150 MiB in two processes."""
+    allowance = Allowance(free_mib << 20, "memory.max")
+    monkeypatch.setattr(parallel, "read_memory_allowance", lambda: allowance)
+    assert len(set(map_in_processes(lambda _: os.getpid(), range(6)))) == expected_count

@@ -5,10 +5,12 @@ from collections.abc import Callable, Sequence
 from typing import TypeVar
 
 from orbitsplit.backends.forking import map_in_children
-from orbitsplit.experiment.memory_estimate import REPORT_PROCESS_BYTE_COUNT
 from orbitsplit.system_limits import count_workers, read_memory_allowance
 
 MAX_PROCESS_COUNT = 12  # The forks are serial, and each takes as long as a job's page.
+PEAK_PROCESS_BYTE_COUNT = (
+    110 << 20
+)  # with the largest figure, and the inherited pages that it copies
 Item = TypeVar("Item")
 Result = TypeVar("Result")
 
@@ -17,7 +19,7 @@ def map_in_processes(
     function: Callable[[Item], Result], items: Sequence[Item], min_batch_size: int = 1
 ) -> list[Result]:
     """Return `function` of each item. A process gets at least `min_batch_size` of `items`."""
-    affordable_count = read_memory_allowance().amount // (2 * REPORT_PROCESS_BYTE_COUNT)
+    affordable_count = read_memory_allowance().amount // PEAK_PROCESS_BYTE_COUNT
     process_count = min(
         len(items) // min_batch_size, count_workers(), MAX_PROCESS_COUNT, affordable_count
     )
