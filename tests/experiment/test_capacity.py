@@ -99,8 +99,9 @@ def test_lab_fleet_with_resnet_18_keeps_its_workers_in_32_gib():
 def test_lab_fleet_with_a_huge_model_is_packed_or_refused_with_the_figures():
     size = JobSize(80, 200, 84_500_000, 312, 16_384, 80)
     assert 1 < fit_process_count(size, None, Resources(998, 32, 70 * 10**9)) < 32
-    with pytest.raises(InputError, match=r"needs about 21\.\d GB .* allows 10\.0 GB"):
-        check_memory(size, Resources(998, 32, 85 * 10**8))
+    with pytest.raises(InputError, match=r"needs about 21\.\d GB .* allows 17\.0 GB"):
+        check_memory(size, Resources(998, 32, round(capacity.USABLE_MEMORY_FRACTION * 17e9)))
+    check_memory(size, Resources(998, 32, round(capacity.USABLE_MEMORY_FRACTION * 17.2e9)))
 
 
 def test_too_few_processes_for_any_job_names_the_limit(monkeypatch):
@@ -126,11 +127,25 @@ def test_job_and_plan_fit_a_limit(monkeypatch, tiny_path, tmp_path, function_nam
 
 @pytest.mark.parametrize("launch", [run_job, run_sweep])
 def test_job_beyond_the_memory_is_refused(monkeypatch, tiny_path, tmp_path, launch):
-    allowance = Allowance(400 * 10**6, "the cgroup's memory.max")
+    allowance = Allowance(375 * 10**6, "the cgroup's memory.max")
     monkeypatch.setattr(capacity, "read_memory_allowance", lambda: allowance)
-    with pytest.raises(InputError, match=r"needs about .*B of memory .* allows 400\.0 MB"):
-        launch(tiny_path, tmp_path / "out", overrides={"model.hidden_units": [2048, 2048]})
+    with pytest.raises(InputError, match=r"needs about .*B of memory .* allows 375\.0 MB"):
+        launch(tiny_path, tmp_path / "out", overrides={"model.hidden_units": [1024, 1024]})
     assert not (tmp_path / "out").exists()
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="the estimate is not exact")
+def test_job_that_barely_fits_is_not_refused(monkeypatch, tiny_path, tmp_path):
+    """Its peak is 197 MiB. The launcher has used 28 MiB of the limit when it reads the allowance."""
+    allowance = Allowance((203 - 28) << 20, "the cgroup's memory.max")
+    monkeypatch.setattr(capacity, "read_memory_allowance", lambda: allowance)
+    overrides = {
+        "training.batch_size": 143,
+        "model.conv_channels": [32, 32],
+        "stop.max_versions": 3,
+    }
+    run = run_job(tiny_path, tmp_path / "run", overrides=overrides, process_limit=1)
+    assert run.summary["status"] == "finished"
 
 
 @pytest.mark.parametrize("launch", [run_job, run_sweep])

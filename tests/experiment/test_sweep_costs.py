@@ -11,7 +11,13 @@ from orbitsplit.experiment.capacity import (
     estimate_sweep_bytes,
 )
 from orbitsplit.experiment.executor import JobSize
-from orbitsplit.experiment.memory_estimate import COMMAND_BYTE_COUNT
+from orbitsplit.experiment.memory_estimate import (
+    COMMAND_BYTE_COUNT,
+    STANDING_HOST_BYTE_COUNT,
+    TASK_BYTE_COUNT,
+    estimate_state_bytes,
+    estimate_verification_bytes,
+)
 from orbitsplit.experiment.preview.costs import measure_job_size
 from orbitsplit.experiment.preview.sweep import estimate_concurrent_costs
 from orbitsplit.simulation.world import build_world
@@ -26,7 +32,14 @@ COST = {
 
 @pytest.mark.parametrize(
     ("core_count", "memory_gb", "process_limit", "expected_count"),
-    [(8, 100, None, 5), (32, 100, None, 20), (64, 100, None, 24), (8, 6, None, 3), (8, 100, 8, 3)],
+    [
+        (8, 100, None, 5),
+        (32, 100, None, 20),
+        (64, 100, None, 24),
+        (8, 6, None, 3),
+        (8, 5, None, 2),
+        (8, 100, 8, 3),
+    ],
 )
 def test_cores_memory_and_hosts_limit_the_jobs(
     core_count, memory_gb, process_limit, expected_count
@@ -38,7 +51,8 @@ def test_cores_memory_and_hosts_limit_the_jobs(
 def test_only_a_job_on_standing_hosts_adds_less_than_its_own_memory():
     machine = Resources(1000, 8, 10**11)
     own_byte_count = estimate_job_resources(LAB, 312, machine).memory_byte_count
-    assert estimate_concurrency(LAB, None, machine)[1] < own_byte_count / 3
+    added_byte_count = estimate_concurrency(LAB, None, machine)[1]
+    assert added_byte_count == estimate_state_bytes(LAB, 312) < 0.26 * own_byte_count
     large = replace(LAB, sensor_count=10**6)  # It needs more than its verification.
     for size, limit in ((large, 8), (replace(large, runs_user_code=True), 1)):
         expected = estimate_job_resources(size, limit, machine).memory_byte_count
@@ -68,6 +82,9 @@ def test_sweep_needs_each_dataset_and_set_of_hosts_once_within_the_memory():
     added_byte_count = estimate_concurrency(size, None, machine)[1]
     assert estimate_sweep_bytes([size], None, machine) == job_byte_count
     two, three = (estimate_sweep_bytes([size] * count, None, machine) for count in (2, 3))
+    hosts_byte_count = TASK_BYTE_COUNT + 312 * STANDING_HOST_BYTE_COUNT
+    once_byte_count = hosts_byte_count + estimate_verification_bytes(size, 1)
+    assert two - job_byte_count == added_byte_count + once_byte_count
     assert three - two == added_byte_count < size.dataset_byte_count
     sizes = [replace(size, dataset_key=str(index)) for index in range(10)]
     assert estimate_sweep_bytes(sizes[:2], None, machine) > 1.9 * job_byte_count
