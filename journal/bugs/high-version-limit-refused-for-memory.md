@@ -18,7 +18,7 @@ The memory and the disk both use `forecast_certain_workload`. That also knows th
 
 ## Cost
 
-A process copies up to 4.5 MiB of inherited pages in its first 60 versions. A job with a target is now charged 0.8 MiB of them, so under a tight limit the watch, not the estimate, reduces its processes.
+A process copies up to 4.5 MiB of inherited pages in its first 60 versions. A job with a target is now charged 0.8 MiB of them, so under a tight limit the watch, not the estimate, reduces its processes. [That was undone later](job-with-target-restarted-for-memory.md).
 
 ## Test
 

@@ -49,12 +49,17 @@ def test_output_directory_of_over_500_bytes(start_command, tiny_scenario_path, t
     ).expect_exit(0)
 
 
-def test_too_few_descriptors(start_command, tiny_scenario_path, tmp_path):
-    command = start_command(
-        *("run", tiny_scenario_path, "--output", tmp_path / "run", "--no-report"),
-        shell_prefix="ulimit -n 50 && exec",
-    ).expect_exit(1)
-    assert "ulimit -n is 50" in " ".join((command.stdout + command.stderr).split())
+@pytest.mark.parametrize(("verb", "limit"), [("run", 50), ("run", 80), ("sweep", 80)])
+def test_descriptor_limit_reduces_the_processes(
+    start_command, tiny_scenario_path, tmp_path, verb, limit
+):
+    sweep_path = tmp_path / "sweep.toml"
+    sweep_path.write_text(f'base = "{tiny_scenario_path}"\ngrid.seed = [1, 2]\n')
+    path = sweep_path if verb == "sweep" else tiny_scenario_path
+    start_command(
+        *(verb, path, "--output", tmp_path / "run", "--no-report"),
+        shell_prefix=f"ulimit -n {limit} && exec",
+    ).expect_exit(0)
 
 
 def test_failed_write_in_one_process_is_reported(start_command, tiny_scenario_path, tmp_path):

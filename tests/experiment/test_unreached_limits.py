@@ -1,4 +1,4 @@
-"""A limit that a job may not reach neither refuses it nor reduces its processes."""
+"""A limit that a job may not reach does not refuse it, and costs only the pages that its processes copy."""
 
 from pathlib import Path
 
@@ -25,9 +25,9 @@ def build_tiny_world(settings, directory):
     return build_world(load_scenario(TINY_SCENARIO_PATH, settings), directory)
 
 
-def fit_tiny_job(settings, directory):
+def fit_tiny_job(settings, directory, machine=MACHINE):
     task = Task(kind="job", directory=str(directory), cache_directory="", hang_timeout_s=60)
-    return job_limits.fit_job(build_tiny_world(settings, directory), task, MACHINE)
+    return job_limits.fit_job(build_tiny_world(settings, directory), task, machine)
 
 
 @pytest.mark.parametrize(
@@ -76,3 +76,14 @@ def test_robust_aggregation_keeps_only_the_payloads_of_one_buffer(tmp_path):
     settings = {"strategy.aggregation": "median", "round.commit_rule": "buffer"}
     world = build_tiny_world(settings | {"round.buffer_size": 3}, tmp_path)
     assert measure_job_size(world).kept_byte_count == 3 * world.learner.update_byte_count
+
+
+@pytest.mark.parametrize(
+    "settings", [{"stop.target_macro_recall": 0.4}, {"stop.plateau_versions": 3}]
+)
+def test_job_that_may_stop_early_gets_no_more_processes_than_fit_until_its_limit(
+    tmp_path, settings
+):
+    limit, machine = {"stop.max_versions": 60}, Resources(998, 4, 500 << 20)
+    expected_count = fit_tiny_job(limit, tmp_path, machine)
+    assert 1 < fit_tiny_job(limit | settings, tmp_path, machine) == expected_count < 52

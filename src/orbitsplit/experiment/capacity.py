@@ -4,6 +4,7 @@ import bisect
 import contextlib
 import functools
 import math
+import resource
 import shutil
 from collections.abc import Iterable, Sequence
 from pathlib import Path
@@ -50,6 +51,7 @@ MIN_OWN_POOL_PROCESS_COUNT = 3  # A dispatcher, and the two halves of one worker
 MAX_NODE_PROCESS_COUNT = MAX_PROCESS_COUNT - LAUNCHER_PROCESS_COUNT - JOB_SERVICE_PROCESS_COUNT
 # Under a kernel's limit, for the fork server and the threads of the launcher and of verifications.
 SPARE_THREAD_COUNT = 8
+SPARE_DESCRIPTOR_COUNT = 48  # of a coordinator or host, besides one for each other process
 MIN_PROCESS_COUNT = 6
 MIN_STANDING_HOST_COUNT = 16
 # For a fleet whose nodes must share processes anyway. With few, one wake-up serves many nodes
@@ -322,7 +324,7 @@ def estimate_sweep_bytes(
 def check_memory(size: JobSize, machine: Resources, is_built_only: bool = False) -> None:
     """Raise InputError if a job, or with `is_built_only` its world, cannot fit even in one process."""
     least = estimate_job_resources(
-        replace(size, is_followed=False), 1, machine._replace(core_count=1)
+        replace(size, is_followed=False, version_limit=0), 1, machine._replace(core_count=1)
     )
     byte_count = least.memory_byte_count
     checked_byte_count = (
@@ -396,8 +398,11 @@ def measure_machine() -> Resources:
     reserved_count = (
         LAUNCHER_PROCESS_COUNT if process_count == MAX_PROCESS_COUNT else SPARE_THREAD_COUNT
     )
+    process_count -= reserved_count
+    if 0 <= (descriptor_limit := resource.getrlimit(resource.RLIMIT_NOFILE)[0]) < MAX_PROCESS_COUNT:
+        process_count = min(process_count, descriptor_limit - SPARE_DESCRIPTOR_COUNT)
     return Resources(
-        max(process_count - reserved_count, 1),
+        max(process_count, 1),
         count_cores(),
         int(USABLE_MEMORY_FRACTION * read_memory_allowance().amount),
     )

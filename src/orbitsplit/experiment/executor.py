@@ -48,6 +48,7 @@ class JobSize(msgspec.Struct, frozen=True):
     kept_byte_count: int = 0  # of one round's payloads, which a robust aggregation keeps
     has_carriers: bool = False
     version_count: int = 0  # that it is certain to commit; in a plan's costs, until its limit
+    version_limit: int = 0  # if a target or a plateau makes `version_count` a lower bound
     is_followed: bool = False  # It is verified as it runs.
 
     @property

@@ -57,7 +57,8 @@ def estimate_command_bytes(sizes: Iterable[JobSize | None]) -> int:
 
 def estimate_process_bytes(size: JobSize) -> int:
     """Return the memory of a host or worker, without its nodes and rounds."""
-    copied_fraction = math.sqrt(min(size.version_count / COPYING_VERSION_COUNT, 1))
+    version_count = max(size.version_count, size.version_limit)
+    copied_fraction = math.sqrt(min(version_count / COPYING_VERSION_COUNT, 1))
     byte_count = MIN_PROCESS_BYTE_COUNT + PROCESS_BYTES_PER_NODE * size.disk_node_count
     return round(
         min(byte_count, MAX_PROCESS_BYTE_COUNT) + copied_fraction * COPIED_BYTES_PER_PROCESS

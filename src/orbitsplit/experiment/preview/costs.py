@@ -84,7 +84,8 @@ def estimate_traffic(world: World, workload: Workload) -> dict[str, int]:
 def measure_job_size(world: World, workload: Workload | None = None) -> JobSize:
     """Without `workload`, the size has no term that grows with the versions."""
     node_table, model = world.node_table, world.learner.describe_model()
-    scenario, dataset = world.scenario, world.dataset
+    scenario, dataset, stop = world.scenario, world.dataset, world.scenario.stop
+    can_stop_early = workload and (stop.has_target() or stop.plateau_versions)
     return JobSize(
         satellite_count=len(node_table.routers),
         relay_count=node_table.relay_count,
@@ -110,6 +111,7 @@ def measure_job_size(world: World, workload: Workload | None = None) -> JobSize:
         kept_byte_count=count_kept_bytes(world),
         has_carriers=node_table.has_carriers,
         version_count=round(workload.version_count) if workload else 0,
+        version_limit=stop.max_versions if can_stop_early else 0,
         is_followed=can_be_long(scenario),
     )
 
@@ -129,7 +131,8 @@ def estimate_costs(
 ) -> dict[str, Any]:
     """Return the costs of a job that runs to its limit, in the processes that `run` would choose."""
     workload = forecast.workload
-    size, version_count = measure_job_size(world, workload), round(workload.version_count)
+    size = msgspec.structs.replace(measure_job_size(world, workload), version_limit=0)
+    version_count = size.version_count
     certain_size = measure_job_size(world, forecast_certain_workload(world, forecast))
     arithmetic_s, protocol_s = _estimate_version_cpu_s(world, size, workload)
     host_count = fit_process_count(certain_size, process_limit, machine)
