@@ -59,9 +59,12 @@ It runs in the fork server, which is otherwise idle, can kill and reap a task at
 | 0 to 99 | b21646e3 | 90 | 9 | 1 | 0 | 0 |
 | 200 to 229 | 23d537fe, with a tenth of the constants for processes, nodes, sensors and rounds | 28 | 1 | 0 | 0 | 1 |
 | 300 to 399 | 6e4e4e1d | 89 | 7 | 3 | 1 | 0 |
+| 500 to 599 | 8970b986 | 87 | 9 | 2 | 1 | 1 |
 
 - The wrong refusal of the first row had a limit of 211 MiB, and needs 205.
 - The second row tests the watch: its estimates were as low as 0.19 of the peak. The killed sweep restarted and finished.
-- The last row's wrong refusals had limits of 202, 383 and 230 MiB, and need 202, 377 and 206. Its failed job had finished, but its report inherited the data set.
+- The third row's wrong refusals had limits of 202, 383 and 230 MiB, and need 202, 377 and 206. Its failed job had finished, but its report inherited the data set.
   The server now releases that first, and the same command finishes in its 241 MiB. The campaign was not repeated after that.
-- In the last row, `plan` gave 0.89 to 1.49 times the peak of 79 jobs, and 0.82 to 1.58 times that of 21 sweeps. One job and three sweeps were outside 0.9 to 1.5.
+- In the third row, `plan` gave 0.89 to 1.49 times the peak of 79 jobs, and 0.82 to 1.58 times that of 21 sweeps. One job and three sweeps were outside 0.9 to 1.5.
+- The last row's wrong refusals had limits of 217 and 203 MiB, and need 205 and 197. Its [killed job](bugs/killed-while-loading-a-data-set.md) and its [failed report](bugs/report-processes-exhaust-memory.md) now finish. The whole campaign was not repeated.
+  `plan` gave 0.85 to 1.66 times the peak of 82 jobs, and 1.01 to 1.80 times that of 18 sweeps. Four jobs and two sweeps were outside 0.9 to 1.5.
