@@ -14,7 +14,7 @@ Each process was charged the copied pages of two versions, 0.8 MiB, but copies u
 
 ## Fix
 
-That term counts `stop.max_versions`. It ends at 60 versions, so a high limit still changes nothing. Refusals omit it.
+That term counts `stop.max_versions`. It ends at 60 versions, so a high limit still changes nothing. Refusals omit it. Under 560 MiB, 150 versions of `tiny.toml` with an unreached target restarted before the fix, and peak at 400 MiB without a restart after it.
 
 ## Cost
 
