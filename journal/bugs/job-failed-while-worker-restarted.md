@@ -6,7 +6,7 @@
 
 **Cause.** Only a worker that had answered its probe counted as an alternative.
 
-**Fix.** A worker also counts for 15 s after it has joined or left. A job that all others have refused or lost waits for it.
+**Fix.** A worker also counts for 15 s after it has joined or left. A job that all others have refused or lost waits for it, once and for 15 s at most. The first version had no such deadline, and an independent test blocked it with a worker in a restart loop.
 
 **Cost.** The launcher starts no job during that wait, and a final failure can come 15 s later.
 

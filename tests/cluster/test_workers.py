@@ -96,6 +96,19 @@ def test_worker_that_is_starting_gets_a_job_that_all_others_refuse(table, tmp_pa
     assert not matcher.has_alternative(task, expected[0])
 
 
+def test_worker_in_a_restart_loop_delays_a_refusal_only_briefly(table, tmp_path):
+    def list_workers():
+        assert (now_s := workers.time.monotonic()) < 200
+        return ["a", f"silent-{now_s}"]
+
+    matcher, task = matching.WorkerMatcher(table), Mock(directory=str(tmp_path))
+    table._client.list_workers = list_workers
+    table.update_workers(0)
+    matcher.record_refusal(task, "a", is_mismatch=False)
+    matcher.wait_for_alternative(task)
+    assert not matcher.has_alternative(task, "a")
+
+
 def test_job_that_its_last_worker_has_lost_waits_for_one_that_restarts(table, tmp_path):
     matcher, task = matching.WorkerMatcher(table), Mock(directory=str(tmp_path))
     workers.time.sleep(20)

@@ -11,7 +11,11 @@ import msgspec
 
 from orbitsplit.backends.instruction_sets import limit_instruction_set
 from orbitsplit.experiment.cluster.tasks import MachineProfile
-from orbitsplit.experiment.cluster.workers import START_POLL_INTERVAL_S, WorkerTable
+from orbitsplit.experiment.cluster.workers import (
+    RETURN_TIMEOUT_S,
+    START_POLL_INTERVAL_S,
+    WorkerTable,
+)
 from orbitsplit.experiment.executor import Task
 from orbitsplit.experiment.platform_choice import find_machine_record
 from orbitsplit.records.machine import MachineIdentity, Platform, rank_instruction_set
@@ -28,6 +32,7 @@ class WorkerMatcher:
         self._mismatched: dict[str, set[str]] = defaultdict(set)
         # With each one's profile at the loss. A worker that has joined again has another.
         self._lost: dict[str, dict[str, MachineProfile]] = defaultdict(dict)
+        self._wait_deadlines_s: dict[str, float] = {}  # of each job that has had to wait
         self._reported_workers: set[str] = set()
 
     def select_platform(self, instruction_set: str) -> Platform:
@@ -64,7 +69,7 @@ class WorkerMatcher:
         self._lost[task.directory][worker] = self._workers.profiles[worker]
 
     def has_alternative(self, task: Task, worker: str) -> bool:
-        live = {*self._workers.machines, *self._workers.list_starting_workers()}
+        live = {*self._workers.machines, *self._list_starting_workers(task)}
         return bool(live - self._unable[task.directory] - {worker})
 
     def wait_for_alternative(self, task: Task) -> None:
@@ -72,8 +77,9 @@ class WorkerMatcher:
         workers = self._workers
         while True:
             tried = self._unable[task.directory] | self._list_lost_workers(task)
-            if workers.machines.keys() - tried or not workers.list_starting_workers() - tried:
+            if workers.machines.keys() - tried or not self._list_starting_workers(task) - tried:
                 return
+            self._wait_deadlines_s.setdefault(task.directory, time.monotonic() + RETURN_TIMEOUT_S)
             time.sleep(START_POLL_INTERVAL_S)
             workers.update_workers()
             workers.write_heartbeat()
@@ -101,6 +107,11 @@ class WorkerMatcher:
         preferred = candidates - self._list_lost_workers(task)
         is_timely = not all(map(workers.is_late, preferred))
         return sorted(preferred if is_timely else candidates), identity if matching else None
+
+    def _list_starting_workers(self, task: Task) -> set[str]:
+        """A worker in a restart loop is always starting, so they count only for a job's first wait."""
+        is_expired = time.monotonic() > self._wait_deadlines_s.get(task.directory, math.inf)
+        return set() if is_expired else self._workers.list_starting_workers()
 
     def _list_lost_workers(self, task: Task) -> set[str]:
         losses = self._lost[task.directory].items()
