@@ -35,6 +35,7 @@ from orbitsplit.experiment.output_directory import (
     read_json,
     require_unlocked_sweep,
     resolve_output_path,
+    share_job_files,
     write_scenario,
 )
 from orbitsplit.experiment.platform_choice import PlatformChoice
@@ -136,6 +137,8 @@ def run_job(
             open_output_directory(directory, lambda path: resume and is_run_directory(path), hint)
         )
         require_unlocked_sweep(directory)
+        if list_sweep_directories(directory):
+            stack.callback(share_job_files, directory)
         job = ScheduledJob(directory.name, scenario, directory)
         job.attach_snapshot(store.create_job_snapshot(scenario))
         if repeated:
