@@ -98,7 +98,8 @@ def test_worker_that_is_starting_gets_a_job_that_all_others_refuse(table, tmp_pa
 
 def test_worker_in_a_restart_loop_delays_a_refusal_only_briefly(table, tmp_path):
     def list_workers():
-        assert (now_s := workers.time.monotonic()) < 200
+        now_s = workers.time.monotonic()
+        assert now_s < 200
         return ["a", f"silent-{now_s}"]
 
     matcher, task = matching.WorkerMatcher(table), Mock(directory=str(tmp_path))
