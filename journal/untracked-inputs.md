@@ -31,8 +31,10 @@ A *directory* is also the place for a job's own databases and caches, and the ot
 Each process logs a file's digest after the call that opened it. Before a checkpoint and the summary, the job checks all logged files again, because a worker can write one natively and never open it again.
 Times decide only what is compared. The comparison uses the content, so a `touch` or a new copy refuses nothing.
 
+An independent test showed two wrong refusals: of a job that was killed after the first write to its log, and of a sweep whose second job updated a shared cache. So a file that is opened for writing is output at once, and a changed file is accepted if any job of the sweep has logged it as output. The price is that a database which is opened without `mode=ro` is not compared.
+
 Three gaps remain. An open by native code has no event, and inotify would need a watch for each file of the directory. An edit while the command runs can pass for output.
-A cache that a job has only read, and that is modified after that job's end, refuses its continuation until `--use-snapshot` is given.
+A cache that a job has only read, and that another run modifies later or native code just before a kill, refuses its continuation until `--use-snapshot` is given.
 
 A subprocess that ignores a refused read cannot be observed without tracing it: Landlock reports nothing to an unprivileged process.
 

@@ -20,6 +20,8 @@ The input log has a digest of each file that Python code opens there, unless it 
 
 A strategy that reads 1,000 external files of 64 KiB took 4.6, 6.2 and 5.2 s of CPU time in a job of two versions, instead of 4.4, 4.4 and 4.8 (alternating, on a busy machine). A call that opens new files adds one sync.
 
+Large files cost more. In an independent test, 4 processes read 128 bytes of random files among 3,000 sparse ones of 8 MiB. The job took 24.8 s instead of 7.3 s, and the resume of the finished job 12.3 s instead of 1.4 s. Fewer samples would miss more edits, so that cost stays.
+
 ## Test
 
 `tests/user_code/test_external_directories.py`, with an expected failure for native readers.

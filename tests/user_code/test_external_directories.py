@@ -126,3 +126,76 @@ def test_file_that_only_native_code_reads_is_noticed(tmp_path):
     safetensors.numpy.save_file({"gain": np.zeros(1)}, path)
     with pytest.raises(InputError, match=CHANGE_PATTERN):
         extend_study(study)
+
+
+@pytest.mark.parametrize(
+    "statement", ["open(PATH, 'a').close()", "open(PATH, 'r+').close()", "sqlite3.connect(PATH)"]
+)
+def test_file_that_is_opened_for_writing_is_no_input(tmp_path, statement):
+    """A kill can follow the first write to it, before the job checks the file again."""
+    header = f"import sqlite3\nPATH = '{tmp_path}/features/gain.txt'\n{statement}"
+    study = write_strategy(tmp_path, header)
+    run_study(study)
+    write_files(tmp_path / "features", {"gain.txt": "2"})
+    assert get_digest(extend_study(study))
+
+
+def test_read_only_database_is_an_input(tmp_path):
+    uri = f"file:{tmp_path}/features/gain.txt?mode=ro"
+    study = write_strategy(tmp_path, f"import sqlite3\nsqlite3.connect('{uri}', uri=True)")
+    run_study(study)
+    write_files(tmp_path / "features", {"gain.txt": "2"})
+    with pytest.raises(InputError, match=CHANGE_PATTERN):
+        extend_study(study)
+
+
+def test_cache_that_a_later_job_of_the_sweep_updates_is_no_input(tmp_path):
+    header = f"""
+        PATH = Path("{tmp_path}/features/gain.txt")
+
+        def update_cache():
+            if (text := PATH.read_text()) == "1" and Path("{tmp_path}/features/update").exists():
+                PATH.write_text(text + ".0")
+            return 1
+        """
+    study = write_strategy(tmp_path, header, "update_cache()")
+    write_files(study, {"sweep.toml": 'base = "scenario.toml"\n[grid]\nseed = [1]'})
+    sweep_study(study)
+    write_files(tmp_path / "features", {"update": ""})
+    write_files(study, {"sweep.toml": 'base = "scenario.toml"\n[grid]\nseed = [1, 2]'})
+    sweep_study(study)
+    assert (tmp_path / "features/gain.txt").read_text() == "1.0"
+    assert sweep_study(study).verdict.passed
+
+
+@pytest.mark.parametrize(
+    ("listed_path", "opened_path"),
+    [("parent_link/features", "parent_link/features"), ("link", "features"), ("features", "link")],
+)
+def test_change_behind_a_symlink_is_noticed(tmp_path, listed_path, opened_path):
+    directory = write_files(tmp_path / "features", {"gain.txt": "1"})
+    (tmp_path / "parent_link").symlink_to(tmp_path)
+    (tmp_path / "link").symlink_to(directory)
+    settings = STRATEGY_SETTINGS + f'files.external = ["{tmp_path / listed_path}"]'
+    strategy = format_strategy(f"Path('{tmp_path / opened_path}/gain.txt').read_text()", "1")
+    study = write_study(tmp_path / "study", settings, {"strategy.py": strategy})
+    run_study(study)
+    write_files(directory, {"gain.txt": "2"})
+    with pytest.raises(InputError, match=r"external file .*gain\.txt has changed"):
+        extend_study(study)
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="it looks like an edited input")
+def test_cache_that_another_run_updates_is_no_input(tmp_path):
+    path = tmp_path / "features/gain.txt"
+    study = write_strategy(tmp_path, f"Path('{path}').read_text()")
+    run_study(study)
+    files = {"strategy.py": format_strategy(f"Path('{path}').write_text('1.0')", "1")}
+    run_study(
+        write_study(
+            tmp_path / "other/study",
+            STRATEGY_SETTINGS + f'files.external = ["{path.parent}"]',
+            files,
+        )
+    )
+    assert get_digest(extend_study(study))

@@ -26,7 +26,7 @@ from orbitsplit.scenario.files import is_code_key, list_argument_strings, list_c
 from orbitsplit.user_code.artifacts import choose_attempt_number, remove_orphaned_workspaces
 from orbitsplit.user_code.capture import capture_snapshot
 from orbitsplit.user_code.comparison import StoredFiles, has_same_paths, read_stored_files
-from orbitsplit.user_code.external_files import hash_samples
+from orbitsplit.user_code.external_files import hash_samples, read_sweep_outputs
 from orbitsplit.user_code.snapshot import (
     ABSENT,
     LISTED,
@@ -48,6 +48,7 @@ class SnapshotStore:
         self.uses_stored_files = stored_directories is not None
         self.start_time_ns = time.time_ns()
         self.hash_external_file = functools.cache(hash_samples)
+        self.read_sweep_outputs = functools.cache(read_sweep_outputs)
         self._directory: PrivateDirectory | None = None
         self._entries: dict[str, FileEntry] = {}
         self._snapshots: dict[str, tuple[Snapshot, dict[str, str]]] = {}
@@ -153,7 +154,9 @@ class JobSnapshot:
             )
         differences = list(stored.list_differences(self._current))
         if not self._store.uses_stored_files:
-            differences += stored.list_external_changes(self._store.hash_external_file)
+            differences += stored.list_external_changes(
+                self._store.hash_external_file, self._store.read_sweep_outputs
+            )
         self.differences = "; ".join(differences[:MAX_LISTED_DIFFERENCE_COUNT])
         return stored
 

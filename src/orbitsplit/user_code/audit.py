@@ -60,7 +60,7 @@ def _handle_event(event: str, arguments: tuple[Any, ...]) -> None:
     if event in _GLOB_EVENTS:
         path = os.path.join(path, os.path.dirname(re.split(r"[*?[]", str(arguments[1]))[0]))
     elif event == "sqlite3.connect":
-        flags = os.O_RDWR
+        flags = os.O_RDONLY if re.match(r"file:.*[?&]mode=ro\b", path) else os.O_RDWR
         if path.startswith("file:"):
             path = urllib.parse.unquote(urllib.parse.urlsplit(path).path)
     # The event of `os.open` lacks `dir_fd`, to which a bare name may be relative.

@@ -1,14 +1,16 @@
 """Finds the inputs among the files that a job opens in the directories of `files.external`.
 
-Those directories also hold caches and logs. So a file that is modified while the command runs is
-output, whichever library, process or job has written it.
+Those directories also hold caches and logs. So a file that is opened for writing, or modified while
+the command runs, is output, whichever library, process or job has written it.
 """
 
 import contextlib
 import hashlib
 import os
+from pathlib import Path
 
-from orbitsplit.user_code.snapshot import EXTERNAL_PREFIX
+from orbitsplit.records.layout import SNAPSHOT_INPUT_LOG
+from orbitsplit.user_code.snapshot import EXTERNAL_PREFIX, decode_inputs
 
 OUTPUT = "output"  # in place of a digest
 LISTED_SAMPLE_COUNT = 256  # 64 MiB of a file that `files.external` lists
@@ -19,20 +21,26 @@ _MAX_FILE_COUNT = 1000  # of a process. Each can cost a sync.
 
 class ExternalFiles:
     def __init__(self, external_paths: list[str], start_time_ns: int) -> None:
-        self._prefixes = tuple(f"{path}/" for path in external_paths)
+        real_paths = map(os.path.realpath, external_paths)
+        self._prefixes = tuple(f"{path}/" for path in {*external_paths, *real_paths})
         self._start_time_ns = start_time_ns
         self._digests: dict[str, str] = {}  # as last returned, by the launcher's path
         self._opened_names: set[str] = set()
+        self._writable_names: set[str] = set()
 
-    def add_file(self, name: str, path: str) -> None:
+    def add_file(self, name: str, path: str, flags: int) -> None:
         """The code opens `path`, which may be a link to the launcher's `name`, or a copy of it."""
-        if name.startswith(self._prefixes) and (
-            name in self._digests or len(self._digests) < _MAX_FILE_COUNT
+        if not self._prefixes or (
+            name not in self._digests and len(self._digests) >= _MAX_FILE_COUNT
         ):
+            return
+        if name.startswith(self._prefixes) or os.path.realpath(name).startswith(self._prefixes):
             with contextlib.suppress(OSError):
                 if os.path.isfile(name) and os.path.samefile(name, path):
                     self._digests.setdefault(name, "")
                     self._opened_names.add(name)
+                    if flags & os.O_ACCMODE != os.O_RDONLY:
+                        self._writable_names.add(name)
 
     def take_changes(self) -> dict[str, str]:
         """Return the new rows of the input log, for the files opened since the last call."""
@@ -55,7 +63,7 @@ class ExternalFiles:
 
     def _is_output(self, name: str) -> bool:
         with contextlib.suppress(OSError):
-            return os.stat(name).st_ctime_ns > self._start_time_ns
+            return name in self._writable_names or os.stat(name).st_ctime_ns > self._start_time_ns
         return False
 
 
@@ -66,6 +74,16 @@ def select_external_inputs(rows: dict[str, str]) -> dict[str, str]:
         for key, digest in rows.items()
         if key.startswith(EXTERNAL_PREFIX) and digest != OUTPUT
     }
+
+
+def read_sweep_outputs(jobs_directory: Path) -> set[str]:
+    """Return the real path of each external file that any job of a sweep has logged as output."""
+    rows: set[tuple[str, str]] = set()
+    for log_path in jobs_directory.glob(f"*/{SNAPSHOT_INPUT_LOG}"):
+        with contextlib.suppress(OSError):
+            rows.update(*(row.items() for _, row in decode_inputs(log_path.read_bytes())))
+    keys = (key for key, digest in rows if digest == OUTPUT)
+    return {os.path.realpath(key.removeprefix(EXTERNAL_PREFIX)) for key in keys}
 
 
 def hash_samples(path: str, sample_count: int = OPENED_SAMPLE_COUNT) -> str | None:

@@ -163,7 +163,7 @@ class Workspace:
         is_read = flags & os.O_ACCMODE != os.O_WRONLY and not flags & os.O_PATH
         name = self._find_name(path)
         if self._plan.destination:
-            self._external_files.add_file(name or path, path)
+            self._external_files.add_file(name or path, path, flags)
         if name is None:
             if is_read and self.policy and not self.policy.is_permitted(path):
                 self._deny_access(path, OUTSIDE_REASON)
