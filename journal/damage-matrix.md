@@ -17,7 +17,7 @@ The commands are forks of one process that has imported the simulator, which sav
 | Interrupted, then a cold start | 330 | 330 | 285, 45 | 279, 47, 4 |
 
 No command returned a wrong version. `recover` failed only if the damaged disk was a version's third lost copy, and no damaged disk refused a continuation.
-Besides those 14 wrong errors, `verify` and `history` had 14, among their 2,016 outcomes. The causes were [a damaged line of the checksums](bugs/damaged-checksum-line-failed-resume.md), [a damaged summary](bugs/damaged-summary-counted-as-complete.md), and [errors without the file's name](bugs/errors-omitted-the-damaged-file.md).
+Besides those 14 wrong errors, `verify` and `history` had 14, among their 2,016 outcomes. The causes were [a damaged line of the checksums](bugs/damaged-checksum-line-failed-resume.md), [a damaged summary](bugs/damaged-summary-counted-as-complete.md), which is still open, and [errors without the file's name](bugs/errors-omitted-the-damaged-file.md).
 
 | Further cases | Count | Result |
 |---|---|---|

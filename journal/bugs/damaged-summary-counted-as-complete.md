@@ -10,12 +10,10 @@ With a flipped bit in a key of `summary.json`, an extension ended with a traceba
 
 A summary that parsed and had a complete status marked the job as complete. Only a transfer compared it with its checksum.
 
-## Fix
+## Still open
 
-A job whose summary differs from its checksum is replayed, like one with a short log. Each command that opens a stored job reads its list of checksums once more.
-
-No replay reproduces a job of an earlier release or one with an unplanned fault, so such a job stays complete. Commands that only read a run do not compare the summary either. `sha256sum -c checksums.sha256` finds the damage.
+Replaying a job whose summary differs from its checksum [changed complete jobs](repair-changed-complete-jobs.md) whose summary was only reformatted, and was undone. `sha256sum -c checksums.sha256` finds the damage, and `--resume` writes a deleted summary again.
 
 ## Test
 
-`test_resume_replaces_a_damaged_summary` in `tests/experiment/test_damaged_records.py`
+`test_resume_replaces_a_damaged_summary` in `tests/experiment/test_damaged_records.py` is an expected failure unless the file is deleted.

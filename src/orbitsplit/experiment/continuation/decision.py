@@ -73,7 +73,8 @@ def decide_continuation(
         request.is_in_sweep and is_rerun_required(stored.summary)
     )
     # A sweep's job that has no result yet may be corrected.
-    is_replaceable = request.is_in_sweep and not is_complete
+    has_result = is_complete if stored.summary else stored.has_complete_summary
+    is_replaceable = request.is_in_sweep and not has_result
     if stored.inputs is None:
         if is_replaceable or not (is_complete or stored.has_begun):
             return Continuation("start")

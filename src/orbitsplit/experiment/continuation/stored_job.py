@@ -17,12 +17,11 @@ from orbitsplit.experiment.inputs import LIMIT_KEYS, flatten_table, is_report_ke
 from orbitsplit.experiment.migration.settings import read_recorded_inputs
 from orbitsplit.experiment.output_directory import list_sweep_directories, read_json
 from orbitsplit.records import layout
-from orbitsplit.records.checksums import ignore_absence, read_checksums
 from orbitsplit.records.clock import find_clock
-from orbitsplit.records.files import FORMAT_VERSION, hash_file
+from orbitsplit.records.files import FORMAT_VERSION
 from orbitsplit.records.ownership import list_entries
 from orbitsplit.records.run import Run, check_format_version, read_complete_summary
-from orbitsplit.records.watermark import Watermark, find_short_logs, fit_watermark
+from orbitsplit.records.watermark import Watermark, fit_watermark
 from orbitsplit.units import to_seconds
 
 _START_NAMES = (layout.RUN_FILE, layout.REWIND_FILE, layout.CHECKPOINT_COPY_DIRECTORY)
@@ -39,6 +38,7 @@ class StoredJob:
     has_begun: bool = False  # it has records from which a replay can start
     version_count: int = 0  # with version 0 and the drain
     summary: dict[str, Any] | None = None  # only that of a complete job
+    has_complete_summary: bool = False  # also if older records make the job incomplete
     stop_reason: str | None = None
     rewind: Rewind | None = None
     has_disks_on_cluster: bool = False
@@ -66,7 +66,8 @@ def read_stored_job(directory: Path) -> StoredJob:
         inputs = read_recorded_inputs(directory)
     except InputError as error:
         inputs_error = str(error)
-    if (summary := read_complete_summary(run)) and not _has_earlier_records(run, summary):
+    has_complete_summary = bool(summary := read_complete_summary(run))
+    if summary and not _has_earlier_records(run, summary):
         stop_reason = summary.get("reason")
     else:
         summary = {}
@@ -78,6 +79,7 @@ def read_stored_job(directory: Path) -> StoredJob:
         has_begun=any((directory / name).exists() for name in _START_NAMES),
         version_count=_count_versions(run),
         summary=summary or None,
+        has_complete_summary=has_complete_summary,
         stop_reason=stop_reason,
         rewind=read_rewind(directory),
         has_snapshot=(directory / layout.SNAPSHOT_MANIFEST_FILE).exists(),
@@ -135,14 +137,13 @@ def _has_stale_scenario(run: Run) -> bool:
 
 
 def _has_earlier_records(run: Run, summary: Mapping[str, Any]) -> bool:
-    """Return whether a replay can repair the summary, or a log or clock that precedes the end."""
-    if run.format_history.has_earlier_part() or summary.get("unplanned_faults"):
+    """Return whether the job ended while it was copied, and a replay reproduces it exactly."""
+    if not 0 < to_seconds(find_clock(run.path).resume_us) < (summary.get("stop_time_s") or 0):
         return False
-    with ignore_absence():
-        digest = read_checksums(run.path).get(layout.SUMMARY_FILE)
-        if digest and digest != hash_file(run.path / layout.SUMMARY_FILE):
-            return True
-    with contextlib.suppress(InputError):  # The verdict reports a damaged watermark.
-        if (run.path / layout.WATERMARK_FILE).exists() or find_short_logs(run.path):
-            return True
-    return 0 < to_seconds(find_clock(run.path).resume_us) < (summary.get("stop_time_s") or 0)
+    from orbitsplit.backends.build_identity import BUILD_DIGEST  # It imports NumPy.
+
+    return (
+        not (summary.get("unplanned_faults") or summary.get("digests_may_differ"))
+        and not run.format_history.has_earlier_part()
+        and run.info.get("provenance", {}).get("build") == BUILD_DIGEST
+    )
