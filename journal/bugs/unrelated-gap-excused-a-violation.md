@@ -14,7 +14,7 @@ Each finding named a pattern of logs, and not the nodes that could have written 
 
 | Finding | Logs whose gap excuses it |
 |---|---|
-| P4's rules 1 to 3 | The reader's, which has the times of the commits |
+| P4's rules 1 to 3 | The reader's, which has the times of the commits, if the awaited round closed by the deadline |
 | Rules 1, 2 and 4 | A relay's, if it had a downlink in the gap: before the deadline for rule 4, and at any time for a refusal |
 | Rule 5 | That relay's |
 | With carriers, all but rule 3 and the wait for a training | Also any link log, because each router's losses can enter a bound |

@@ -10,7 +10,7 @@ from orbitsplit.records import events
 from orbitsplit.records.layout import EVENT_LOG, WATERMARK_FILE
 from orbitsplit.records.log import LogWriter
 from orbitsplit.records.watermark import Watermark
-from orbitsplit.units import SECOND_US
+from orbitsplit.units import SECOND_US, to_microseconds
 from orbitsplit.verify.carriers.rule_results import RuleResults
 from orbitsplit.verify.run_records import RunRecords
 from orbitsplit.verify.verdict import Check
@@ -214,24 +214,27 @@ def test_gap_of_a_merged_relay_excuses_no_short_version(create_builder, has_dead
 
 
 @pytest.mark.parametrize(
-    ("name", "expected_rules"),
+    ("name", "delay_us", "expected_rules"),
     [
-        ("history/sensors-0.log", []),
-        ("history/reader.log", [1, 2, 3]),
-        ("history/relay-0.log", [1, 2, 4, 5]),
-        ("history/relay-1.log", [1, 2, 4]),
-        ("links/satellite-0.log", [1, 2, 4, 5]),
+        ("history/sensors-0.log", 0, []),
+        ("history/reader.log", 0, [1, 2, 3]),
+        ("history/reader.log", 1, []),
+        ("history/relay-0.log", 0, [1, 2, 4, 5]),
+        ("history/relay-1.log", 0, [1, 2, 4]),
+        ("links/satellite-0.log", 0, [1, 2, 4, 5]),
     ],
 )
-def test_carriers_rule_accepts_only_the_gaps_of_its_logs(tmp_path, name, expected_rules):
-    """Rule 5's wait is that of relay 0."""
+def test_carriers_rule_accepts_only_the_gaps_of_its_logs(tmp_path, name, delay_us, expected_rules):
+    """Rule 5's wait is that of relay 0. Version 1 closes `delay_us` after the deadline."""
     create_trial(create_ground_scenario(tmp_path, "none"), 600).run(tmp_path / "run")
     with LogWriter(tmp_path / "run" / EVENT_LOG) as event_log:
         event_log.write([events.LogsInterrupted(RESUME_US, 0, True, name)])
-    results = RuleResults(RunRecords(load_run(tmp_path / "run")), check := Check("P4", ""))
+    records = RunRecords(load_run(tmp_path / "run"))
+    results = RuleResults(records, check := Check("P4", ""))
+    deadline_us = to_microseconds(records.manifests[1].time_s) - delay_us
     for rule in (1, 2, 3, 4):
-        results.report_miss(rule, 0, RESUME_US, (0, SYNCED_US), "late")
-    results.report_miss(5, 0, RESUME_US, (0, SYNCED_US), "late", 0)
+        results.report_miss(rule, 0, RESUME_US, (0, deadline_us), "late")
+    results.report_miss(5, 0, RESUME_US, (0, deadline_us), "late", 0)
     assert check.unconfirmed == [f"rule {rule}: late" for rule in expected_rules]
 
 
@@ -243,3 +246,11 @@ def test_only_the_readers_gap_excuses_a_commit_that_a_relay_saw_late(create_buil
     remove_rows(builder, events.ReaderAdopted, 200, 799)
     add_log_gap(builder, name)
     assert_finding(builder, "P4", "rule 3: version 1", is_excused="reader" in name)
+
+
+@pytest.mark.parametrize("rule", [1, 3])
+def test_readers_gap_excuses_no_round_that_closed_after_its_deadline(create_builder, rule):
+    builder = create_builder(round_starts_s=(0, 395, 595, 795))
+    remove_rows(builder, events.ReaderAdopted, 200, 799)
+    add_log_gap(builder, "history/reader.log")
+    assert_finding(builder, "P4", f"rule {rule}: ", is_excused=False)

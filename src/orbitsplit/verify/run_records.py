@@ -57,11 +57,17 @@ class RunRecords(RunIndex):
         """Return the clients' logs whose lost rows could refute a miss of P4's rules 1 to 4.
 
         A relay needs a downlink to adopt a version in time, or to learn of a refusal that left it
-        no cycle. Its row follows that within W.
+        no cycle. Its row follows that within W. The reader's rows have the times of the commits,
+        but no version is committed before its round closes.
         """
         gaps = sorted(self.interruptions.log_gaps, key=lambda row: -row.synced_us)
         gaps_us = {row.log_name: row.synced_us for row in gaps}  # the earliest start of each log's
-        reader_logs = [] if rule == 4 else [READER_LOG]  # It has the times of the commits.
+        may_have_commit = rule != 4 and any(
+            self.commit_times_us[version] > start_us
+            and to_microseconds(manifest.time_s) <= deadline_us
+            for version, manifest in self.manifests.items()
+        )
+        reader_logs = [READER_LOG] if may_have_commit else []
         if rule == 3 or not (gaps_us and self.contacts):
             return reader_logs
         end_us = deadline_us if rule == 4 else self.end_us
