@@ -6,7 +6,7 @@
 
 **Cause.** The version was checked once, and a loss was recorded by address. `Future.exception` returns an error that `Future.result` had raised.
 
-**Fix.** Each connection's scheduler is checked before its workers are listed. A loss belongs to the worker's profile, which a new probe replaces. A clean-up's unexpected error is raised, after the connections are closed. The caller now also tells `close` whether it was interrupted, and no error of a closing Dask client ends the command.
+**Fix.** Each connection's scheduler is checked before its workers are listed. A loss belongs to the worker's profile, which a new probe replaces. After a second loss the job avoids that machine at any address: without that, an independent test had a job fail on a worker that died at each start, beside a healthy one. A clean-up's unexpected error is raised, after the connections are closed. The caller now also tells `close` whether it was interrupted, and no error of a closing Dask client ends the command.
 
 The first version asked a former connection's futures for their errors, which failed every sweep that had reconnected. An independent test found that; the mocks could not.
 

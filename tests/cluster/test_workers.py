@@ -132,6 +132,21 @@ def test_worker_that_restarts_at_its_address_gets_its_lost_job_again(table, tmp_
     assert matcher.match_workers(task)[0] == ["a", "b"]
 
 
+@pytest.mark.parametrize("names", [("a", "a", "a"), ("a", "a-2", "a-3")])
+def test_job_avoids_a_machine_that_has_lost_it_twice(table, tmp_path, monkeypatch, names):
+    def read_probe(client, worker, probe):
+        return Mock(attempts=[], former_entries=[], location=worker[0])
+
+    monkeypatch.setattr(workers, "_read_probe", read_probe)
+    matcher, task = matching.WorkerMatcher(table), Mock(directory=str(tmp_path))
+    workers.time.sleep(20)
+    for name, is_candidate in zip(names, (True, True, False), strict=True):
+        set_workers(table, ["b"])
+        set_workers(table, [name, "b"])
+        assert (name in matcher.match_workers(task)[0]) == is_candidate
+        matcher.record_loss(task, name)
+
+
 def test_only_an_unexpected_error_of_a_clean_up_is_raised(table):
     def start_failing_call(error):
         future = Mock(status="error", result=Mock(side_effect=error))

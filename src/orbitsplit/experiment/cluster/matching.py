@@ -30,8 +30,7 @@ class WorkerMatcher:
         self._workers = workers
         self._unable: dict[str, set[str]] = defaultdict(set)  # workers, by the job's directory
         self._mismatched: dict[str, set[str]] = defaultdict(set)
-        # With each one's profile at the loss. A worker that has joined again has another.
-        self._lost: dict[str, dict[str, MachineProfile]] = defaultdict(dict)
+        self._lost: dict[str, list[MachineProfile]] = defaultdict(list)  # at each loss
         self._wait_deadlines_s: dict[str, float] = {}  # of each job that has had to wait
         self._reported_workers: set[str] = set()
 
@@ -66,7 +65,7 @@ class WorkerMatcher:
 
     def record_loss(self, task: Task, worker: str) -> None:
         """A worker whose disk is full can fail every call, and yet stay in the cluster."""
-        self._lost[task.directory][worker] = self._workers.profiles[worker]
+        self._lost[task.directory].append(self._workers.profiles[worker])
 
     def has_alternative(self, task: Task, worker: str) -> bool:
         live = {*self._workers.machines, *self._list_starting_workers(task)}
@@ -114,8 +113,14 @@ class WorkerMatcher:
         return set() if is_expired else self._workers.list_starting_workers()
 
     def _list_lost_workers(self, task: Task) -> set[str]:
-        losses = self._lost[task.directory].items()
-        return {worker for worker, profile in losses if self._workers.profiles[worker] is profile}
+        """A worker that has joined again has another profile. That clears only its machine's first loss."""
+        losses = self._lost[task.directory]
+        counts = Counter(profile.location for profile in losses)
+        return {
+            worker
+            for worker, profile in (self._workers.profiles.items() if losses else ())
+            if counts[profile.location] > 1 or any(profile is item for item in losses)
+        }
 
 
 def select_capable_workers(
