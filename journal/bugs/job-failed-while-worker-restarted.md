@@ -6,7 +6,7 @@
 
 **Cause.** Only a worker that had answered its probe counted as an alternative.
 
-**Fix.** A worker also counts for 15 s after it has joined or left. A job that all others have refused or lost waits for it, once and for 15 s at most. The first version had no such deadline, and an independent test blocked it with a worker in a restart loop.
+**Fix.** A worker also counts for 15 s after it has joined or left. A job that all others have refused or lost waits for it, once and for 15 s at most. The first version had no such deadline, and an independent test blocked it with a worker in a restart loop. Such a worker also counted as an alternative for a job that it had lost, which no wait covered, so the other worker's refusals never ended.
 
 **Cost.** The launcher starts no job during that wait, and a final failure can come 15 s later.
 

@@ -175,3 +175,13 @@ def test_only_an_interrupted_command_abandons_its_repairs(monkeypatch, error_typ
         launcher.enter_executor(stack, "address", True).wait_for_repairs = wait = Mock()
         raise error_type
     assert wait.called == (error_type is JobError)
+
+
+def test_starting_worker_that_has_lost_the_job_is_no_alternative(table, tmp_path):
+    """No job waits for it, so the refusals of the other worker would never end."""
+    matcher, task = matching.WorkerMatcher(table), Mock(directory=str(tmp_path))
+    workers.time.sleep(20)
+    for names in (["a", "b"], ["a"]):
+        set_workers(table, names)
+    matcher.record_loss(task, "b")
+    assert not matcher.has_alternative(task, "a")

@@ -110,7 +110,8 @@ class WorkerMatcher:
     def _list_starting_workers(self, task: Task) -> set[str]:
         """A worker in a restart loop is always starting, so they count only for a job's first wait."""
         is_expired = time.monotonic() > self._wait_deadlines_s.get(task.directory, math.inf)
-        return set() if is_expired else self._workers.list_starting_workers()
+        starting = set() if is_expired else set(self._workers.list_starting_workers())
+        return starting - self._list_lost_workers(task)
 
     def _list_lost_workers(self, task: Task) -> set[str]:
         """A worker that has joined again has another profile. That clears only its machine's first loss."""
