@@ -140,8 +140,14 @@ def test_file_that_is_opened_for_writing_is_no_input(tmp_path, statement):
     assert get_digest(extend_study(study))
 
 
-def test_read_only_database_is_an_input(tmp_path):
-    uri = f"file:{tmp_path}/features/gain.txt?mode=ro"
+WRITABLE_DATABASE_XFAIL = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="a writable connection marks it as output"
+)
+
+
+@pytest.mark.parametrize("mode", ["ro", pytest.param("rw", marks=WRITABLE_DATABASE_XFAIL)])
+def test_database_that_is_not_written_is_an_input(tmp_path, mode):
+    uri = f"file:{tmp_path}/features/gain.txt?mode={mode}"
     study = write_strategy(tmp_path, f"import sqlite3\nsqlite3.connect('{uri}', uri=True)")
     run_study(study)
     write_files(tmp_path / "features", {"gain.txt": "2"})
