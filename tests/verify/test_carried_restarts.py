@@ -217,6 +217,12 @@ def test_lossy_download_bound_is_never_later_than_the_checkers(tmp_path):
     assert -step_s <= downloads_s.min() <= downloads_s.max() == 0
 
 
+@pytest.mark.filterwarnings("error::RuntimeWarning")
+def test_lossy_download_in_parts_gives_no_numpy_warning(tmp_path):
+    Trial(3577100009).run(tmp_path / "run")
+    assert verify_run(tmp_path / "run").passed
+
+
 def test_bound_of_an_upload_in_parts_is_exact(tmp_path):
     with contextlib.suppress(ViolationError):  # So slow a link can miss rule 5.
         run_trial(tmp_path, {"links.satellite_uplink_kbit_s": 0.2}, "ring")

@@ -32,7 +32,9 @@ class Passes:
         self, passes: IntArray, starts_us: FloatArray
     ) -> tuple[BoolArray, FloatArray, FloatArray]:
         """Return which transfers from `starts_us` fit their `passes`, and their ends and costs."""
-        rows, real_us = self.rows, self.add_losses(starts_us, self.plain_us[passes])
+        rows = self.rows
+        starts_us = np.minimum(starts_us, rows["end_us"][passes])  # A start can be infinite.
+        real_us = self.add_losses(starts_us, self.plain_us[passes])
         ends_us = starts_us + np.maximum(real_us, self.mean_us[passes])
         fits = (ends_us <= rows["end_us"][passes]) & (starts_us <= self.table.end_us)
         passes, starts_us, ends_us = passes[fits], starts_us[fits], ends_us[fits]
