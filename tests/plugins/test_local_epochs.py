@@ -152,3 +152,16 @@ def test_epochs_exclude_steps_and_have_a_limit(load_tiny):
         load_tiny({"training.local_epochs": 1, "training.steps_per_round": 3})
     with pytest.raises(InputError, match="the limit is 1,000,000"):
         build_world(load_tiny(EPOCHS | {"training.local_epochs": 10**6}))
+
+
+def test_report_counts_the_layers_after_128_steps(run_tiny):
+    overrides = {"training.steps_per_round": 128, "stop.max_versions": 1}
+    overrides |= {"training.sensor_step_s": 0.1, "training.relay_step_s": 0.1}
+    run = run_tiny("run", overrides)
+    (sizes,), stop_us = run.info["step_message_byte_counts"], run.read_stop_time_s() * 1e6
+    rows = [row for row in run.read_history() if row.time_us <= stop_us]
+    sent_count = sum(isinstance(row, events.StepSent) for row in rows)
+    last_count = sum(isinstance(row, events.StepApplied) and row.step == 127 for row in rows)
+    traffic = SensorTraffic(run, RowStore(rows).get_table, stop_us)
+    expected = sent_count * sizes["activations"] + last_count * sizes["front_weights"]
+    assert last_count and traffic.byte_counts["sensor_uplink"] == expected

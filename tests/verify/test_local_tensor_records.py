@@ -45,3 +45,15 @@ def test_wrong_local_tensors_violate_p2(finished_run, tmp_path, fault, expected)
         tensors |= name_local_tensors(relays[::-1], stacked)
     safetensors.numpy.save_file(tensors, path)
     assert expected in "".join(verify_run(tmp_path / "run").get_check("P2").violations)
+
+
+def test_version_above_127_with_bases_below_it_is_verified(tmp_path):
+    run = run_job(
+        SCENARIO_PATH.with_name("tiny.toml"),
+        tmp_path / "run",
+        overrides={"model.local": ["3"], "stop.max_versions": 128},
+        process_limit=1,
+        report=False,
+    )
+    assert len(run.manifests) > 128
+    assert run.verdict.passed

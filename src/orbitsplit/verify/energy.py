@@ -61,7 +61,7 @@ def list_sensor_traffic(run: Run, get_table: TableLookup) -> dict[str, list[Traf
         return Traffic(rows.get_column("time_us"), byte_counts, rows.get_column("sensor"))
 
     fronts = get_table(events.FrontReturned)
-    is_last = applied.get_column("step") + 1 == _count_round_steps(run, applied)
+    is_last = applied.get_column("step") == _count_round_steps(run, applied) - 1
     unsent_counts = get_sizes(unsent, "activations") + unsent.get_column("repeated_byte_count")
     return {
         "sensor_uplink": [

@@ -10,7 +10,6 @@ import numpy as np
 from orbitsplit.records import partial_versions
 from orbitsplit.records.files import read_file
 from orbitsplit.records.layout import VERSION_DIRECTORY
-from orbitsplit.records.row_tables import narrow_integers
 from orbitsplit.units import to_microseconds
 from orbitsplit.verify.links import IntArray
 
@@ -113,7 +112,7 @@ def compute_hex_digest(data: bytes) -> str:
 
 
 def _create_column(values: list[int]) -> IntArray:
-    return narrow_integers(np.array(values, object).clip(-_MAX_NUMBER, _MAX_NUMBER).astype(int))
+    return np.array(values, object).clip(-_MAX_NUMBER, _MAX_NUMBER).astype(np.int64)
 
 
 def _create_disk_entry(manifest: Manifest, relays: list[int | None]) -> VersionEntry | None:
