@@ -6,7 +6,7 @@
 
 **Cause.** Only a joined command let the group write, and only directories. Its jobs run in a local directory without the output's setgid bit.
 
-**Fix.** Either command lets the group write a job's records, when it stages or unlocks the job, if the group may write its directory. The local directory gets the output's group and setgid bit. The first version omitted a sweep's `figures/` and a job under `run`. A command without `--join` that is killed still leaves directories that only its user may write. A snapshot's file is still no more readable than its source.
+**Fix.** Either command lets the group write a job's records, when it stages or unlocks the job, if the group may write its directory. The local directory gets the output's group and setgid bit. The first version omitted `figures/`, which the report now shares when it creates it, and a job under `run`. A command without `--join` that is killed still leaves directories that only its user may write. A snapshot's file is still no more readable than its source.
 
 **Cost.** One `stat` for each job, and in a directory that a group may write, two more and a `chmod` for each file.
 

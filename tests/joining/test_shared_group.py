@@ -7,6 +7,7 @@ import pytest
 from tests.experiment.studies import STRATEGY_SETTINGS, format_strategy, write_files
 
 from orbitsplit import run_job
+from orbitsplit.experiment.report import write_report
 from orbitsplit.experiment.scheduler import Scheduler
 from orbitsplit.records.layout import LOCK_FILE
 from orbitsplit.records.ownership import list_entries
@@ -61,6 +62,16 @@ def test_group_may_write_a_report_and_a_job_that_ran_by_itself(study):
     options = {"overrides": ["stop.max_versions=2"], "process_limit": 1, "report": False}
     try:
         run_job(directory / "scenario.toml", directory, resume=True, **options)
+    finally:
+        os.umask(former_mask)
+    assert (study.output / "figures").exists() and not list_unshared_directories(study)
+
+
+def test_group_may_write_the_figures_of_a_later_report(study):
+    run_shared_sweep(study, "022", join=False)
+    former_mask = os.umask(0o022)
+    try:
+        write_report(study.output)
     finally:
         os.umask(former_mask)
     assert (study.output / "figures").exists() and not list_unshared_directories(study)

@@ -40,13 +40,11 @@ from orbitsplit.experiment.sweep_record import (
     require_recorded_jobs,
 )
 from orbitsplit.records.layout import (
-    FIGURE_DIRECTORY,
     LEASE_DIRECTORY,
     RESULTS_FILE,
     SWEEP_FILE,
     list_published_checkpoints,
 )
-from orbitsplit.records.permissions import permit_group_writes
 from orbitsplit.scenario import Overrides, Sweep
 from orbitsplit.scenario.files import accept_absent_code
 from orbitsplit.system_limits import MAX_PROCESS_COUNT
@@ -107,7 +105,6 @@ def run_sweep(
         output = stack.enter_context(
             open_output_directory(directory, has_sweep_record, "; it is not a sweep")
         )
-        stack.callback(permit_group_writes, directory / FIGURE_DIRECTORY)
         cache_directory = output.cache_directory
         finish_replacements(directory)
         create_scheduler: Callable[..., Scheduler] = Scheduler

@@ -24,6 +24,7 @@ from matplotlib.typing import LineStyleType
 from orbitsplit.experiment.report.parallel import map_in_processes
 from orbitsplit.records.files import write_atomically
 from orbitsplit.records.layout import FIGURE_DIRECTORY, FIGURE_FORMATS
+from orbitsplit.records.permissions import create_shared_directory
 from orbitsplit.tables.writer import encode_table
 
 WIDTH_INCHES = 7.0  # the text width of a two-column paper
@@ -114,7 +115,7 @@ def shorten_label(text: str, max_length: int = 32) -> str:
 def save_charts(charts: list[Chart], output_directory: Path) -> list[SavedChart]:
     """Write each chart's three files to `figures/` under `output_directory`."""
     directory = output_directory / FIGURE_DIRECTORY
-    directory.mkdir(exist_ok=True)
+    create_shared_directory(directory)
     load_pdf_backend()
     return map_in_processes(functools.partial(_save_chart, directory=directory), charts)
 
