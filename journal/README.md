@@ -170,6 +170,8 @@ and a later one can supersede it. [The manual](../README.md#documentation) descr
 - [Checksums that the writers compute](record-checksums.md)
 - [A continued job keeps its inputs](kept-inputs.md)
 - [A run's identity](run-identity.md)
+- [Damage to each kind of file, and runs of five releases](damage-matrix.md)
+- [200 random schedules of storage faults](storage-schedules.md)
 
 ## Several machines
 
@@ -198,6 +200,7 @@ and a later one can supersede it. [The manual](../README.md#documentation) descr
 - [Whole weeks: what still grew, and what a week costs](whole-weeks.md)
 - [Deterministic simulation testing](simulation-testing.md)
 - [Fault campaigns on real processes](fault-campaigns.md)
+- [8,000 new seeds, and two weeks with carriers](release-campaigns.md)
 - [The campaigns' targets, and where 5a3c2b2 stood](campaign-limits.md)
 - [Results of the fault campaigns at cdc722c](campaign-results.md)
 - [The independent campaign](promise-campaign.md)

@@ -42,7 +42,7 @@ They were added in two groups, and measured together. The first 1,000 seeds had 
 | A gateway without an aggregator asks with its search. | [Returning gateways](bugs/returning-gateway-gets-its-version-late.md) | 6, of which 1 was cleared |
 
 They replace no earlier special case, and add about 190 lines. Each earlier one is pinned by a seed of another cause, and none was removed on trial.
-`field.toml` has the same versions after 1,200 s, in 18.5 s and 19.0 s of CPU time before and after, in one run each.
+`field.toml` has the same versions after 1,200 s, in 18.5 s and 19.0 s of CPU time before and after, in one run each. That was one seed: 10 of `week.toml`'s 40 jobs had other digests at 1,200 s after these and that period's other changes.
 
 ## Wrong guesses
 
