@@ -14,7 +14,7 @@ Only four subjects of a start were left to the check of the cells, and that chec
 
 ## Fix
 
-Recordings, sessions and surveys are left to it too, and it reads seconds with a unit and pandas' durations. Accepting every column of dates was rejected, because `call_start` can be the time of a call within a long file.
+Recordings, sessions and surveys are left to it too, and it reads seconds, milliseconds and minutes with their unit, and pandas' durations. Accepting every column of dates was rejected, because `call_start` can be the time of a call within a long file.
 The first fix exempted every name with one of those words. An independent test showed that `recording_start_offset` then got neither check and labelled whole files. Only `SUBJECT_start`, `_begin`, `_end` and `_stop`, with or without `_time`, are exempt now.
 
 ## Cost

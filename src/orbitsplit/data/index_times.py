@@ -31,6 +31,8 @@ _POSSIBLE_POSITION = re.compile(
     "time|second|minute|position|window|segment|chunk|frame|^(t|s|secs?|ms|min|at|clip|sample)$"
 )
 _BIRDCLEF_WINDOW_S = 5
+_CELL = re.compile(r"(?:0 days?,? )?(.*?)(?:(ms|min|s)(?:ec|econd|ute)?s?)?$", re.DOTALL)
+_UNITS_S = {"ms": 0.001, "min": 60}
 
 
 def read_unnamed_segments(table: Table) -> list[tuple[float, float] | None]:
@@ -95,11 +97,12 @@ def _read_times(table: Table) -> dict[str, NDArray[np.float64]]:
 
 
 def _parse_time(cell: str) -> float:
-    """Return the seconds of `2.5`, `2,5 s`, `0:02.5` or `0 days 00:00:02.5`, or else NaN."""
-    cell = re.sub(r"^0 days?,? |s(ec(ond)?s?)?$", "", cell)
+    """Return the seconds of `2.5`, `2,5 s`, `2500ms` or `0 days 00:00:02.5`, or else NaN."""
+    number, unit = _CELL.findall(cell.lower())[0]
     try:
-        parts = map(float, reversed(cell.replace(",", ".").split(":", 2)))
-        return float(sum(part * 60**index for index, part in enumerate(parts)))
+        parts = map(float, reversed(number.replace(",", ".").split(":", 2)))
+        count = sum(part * 60**index for index, part in enumerate(parts))
+        return float(count * _UNITS_S.get(unit, 1))
     except ValueError:
         return np.nan
 
