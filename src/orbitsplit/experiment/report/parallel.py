@@ -8,9 +8,7 @@ from orbitsplit.backends.forking import map_in_children
 from orbitsplit.system_limits import count_workers, read_memory_allowance
 
 MAX_PROCESS_COUNT = 12  # The forks are serial, and each takes as long as a job's page.
-PEAK_PROCESS_BYTE_COUNT = (
-    110 << 20
-)  # with the largest figure, and the inherited pages that it copies
+PEAK_PROCESS_BYTE_COUNT = 110 << 20  # with the largest figure, and the pages that it copies
 Item = TypeVar("Item")
 Result = TypeVar("Result")
 
