@@ -449,7 +449,13 @@ def test_start_of_a_recording_is_refused_only_if_it_may_be_an_offset(tmp_path, s
     header = f"file,species,{subject}_start,{subject}_end"
     source = write_index(tmp_path, header, "a.wav,owl,2026-05-01 06:00:00,2026-05-01 06:00:03")
     assert list_usable(source, "segment_s") == [(None,)]
-    for cells in ("5,8", "5.0 s,8.0 s", "5000ms,8000ms", "1 Min,2 Min", "0 days 00:00:05,0 days 00:00:08"):
+    for cells in (
+        "5,8",
+        "5.0 s,8.0 s",
+        "5000ms,8000ms",
+        "1 Min,2 Min",
+        "0 days 00:00:05,0 days 00:00:08",
+    ):
         with pytest.raises(InputError, match="did you mean start_s"):
             find_recordings(write_index(tmp_path, header, f"a.wav,owl,{cells}"))
 
