@@ -32,7 +32,7 @@ class RemainingLinks:
         rows = create_rows(_DTYPE, *columns, contacts.kbit_s, 1, 1, 0)
         failed = _list_failed_contacts(records)
         self.planned = np.concatenate([rows, failed])
-        _count_sharers(self.planned, records.node_table)
+        _count_sharers(self.planned, rows, records.node_table)
         rows = self.planned[: len(rows)]
         disturbed = [failed]
         for cause, fault in enumerate(records.faults.faults):
@@ -141,13 +141,13 @@ def _mark_affected(rows: Rows, fault: FaultFired, node_table: NodeTable) -> Bool
     return is_affected & (fault.kind in ("crash", "pause", "link_outage", "partition"))
 
 
-def _count_sharers(rows: Rows, node_table: NodeTable) -> None:
-    """Set for each contact of a relay how many of its satellite's overlap it, in that direction."""
+def _count_sharers(rows: Rows, opened: Rows, node_table: NodeTable) -> None:
+    """Set for each relay contact in `rows` how many of `opened` share its satellite and direction."""
     for relay_end, satellite_end in (("source", "destination"), ("destination", "source")):
         indices = np.flatnonzero(node_table.is_relay(rows[relay_end]))
-        own = select_rows(rows, indices)
+        own, shared = rows[indices], select_rows(opened, node_table.is_relay(opened[relay_end]))
         # NumPy orders complex numbers by real part, then imaginary part: by satellite, then time.
-        starts, ends = (own[satellite_end] + 1j * own[name] for name in ("start_us", "end_us"))
-        counts = np.searchsorted(np.sort(starts), ends)
-        counts -= np.searchsorted(np.sort(ends), starts, side="right")
+        starts, ends = (shared[satellite_end] + 1j * shared[key] for key in ("start_us", "end_us"))
+        counts = np.searchsorted(np.sort(starts), own[satellite_end] + 1j * own["end_us"])
+        counts -= np.searchsorted(np.sort(ends), own[satellite_end] + 1j * own["start_us"], "right")
         rows["sharer_count"][indices] = counts.clip(1, node_table.relay_count)
