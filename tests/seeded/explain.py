@@ -195,7 +195,7 @@ def explain_violation(records, violation, messages):
         return
     start_us, end_us = min(times_us), max(times_us)
     deadlines = Deadlines(records, records.contacts, (start_us - 3 * window_us, end_us))
-    if match := re.match("P4: rule ([12])", violation):
+    if match := re.match("P4: rule ([12]).*the deadline was", violation):  # without carriers
         start_us = times_us[3]
         yield f"ideal (real): {compare_cycle(records, deadlines, int(match[1]), start_us, end_us)}"
     elif "rule 4" in violation:
