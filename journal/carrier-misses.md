@@ -137,3 +137,12 @@ With 14 other seeds for the trial's generator of kills, the same scenario violat
 | 3577000002 (a failed job) | Lost disks have destroyed a version. A relay with an old disk asks for an outcome, whose search needs replies from all former holders within one term, and the split core never reaches them all. The drain waits for that relay until the plan's file ends. | Open. The seed passes since the readmission's rules changed its timing. |
 
 Seed 3564000018 passes again since these changes, probably because its kills were drawn again. Its cause is not fixed, and 3500000017 is the expected failure for it.
+
+| Seed | Cause | At ce4b07bf |
+|---|---|---|
+| 3777000259 (rule 4) | A relay finishes a superseded download, as in 3649000068. [`verify` passed it](bugs/failed-contacts-counted-as-sharers.md). | Not run |
+| 3777000059 (rule 5) | A payload takes 195 s of an uplink budget that four or five relays share. One relay gets no upload in either pass that U uses. Why was not traced. `verify` passed it too. | Not run |
+| 3577000224 (P3) | Lost disks leave version 23 only on a satellite that has no crosslink for 800 s. The repair follows its next crosslink by 1 s, and does not use its pass over a station. | Not run |
+| 3777000412 (a failed job) | Lost disks have destroyed six versions, among them 22 and 24. A relay with an old disk gets no outcome for its work on version 22, so the drain never ends, as in 3577000002. | No violation; its kills are random. |
+| 3677000238 (rule 2, F1) | All four crosslinks between the replicas of a ring fail for an hour, as in 3620000506. | The same miss |
+| 3677000455 (a late takeover) | Two replicas crash, and failed crosslinks isolate a third, so no quorum is connected. No promise is violated. | The same takeover |

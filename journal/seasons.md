@@ -40,6 +40,17 @@ The first 200 seeds from 4,500,001,000 had three failures of the harness: its co
 Two more missed P4, by 1.1 s (a commit after an upload, with a handoff) and by 2.2 s (a slow sensor); these were not fixed. Then 400 seeds from 4,500,002,000 had no violation.
 `checker/` disagreed on one, with a duty cycle and a step timeout. It judges neither arrivals nor discharges.
 
+Ten of the 1,000 seeds from 4,577,000,000 miss P4. The table gives their last three digits.
+
+| Seeds | Cause | At ce4b07bf |
+|---|---|---|
+| 988, 985, 428 | The only sensor falls asleep during a step, and the relay waits for `round.step_timeout_s` = 60 s. | 988 has the same miss. |
+| 188 | The relay invites the first usable sensor, and faster ones follow within 5 s. The commit is 0.01 s late. | The same miss |
+| 000, 283 | The only relay with a cycle crashes, and loses its result. | No miss, with other random kills |
+| 288, 896 | The relay trains 13 to 18 s late after an outage of its sensors. | Not run |
+| 099 | Two satellites are paused just after the close. | Not run |
+| 088 | A false violation: a sensor that cannot pay is logged as depleted only when it is invited, and counts as usable until then. | Not run |
+
 ## Cost when the features are off
 
 `cProfile` ran three versions of the plain lab job in one process, which took 32.2 CPU-s under the profiler. Calls into the modules for arrivals, batteries, solar charge, local tensors,

@@ -474,6 +474,7 @@ def create_known_miss(seed, cause):
         create_known_miss(3500000017, "crashes_and_a_staleness_limit_of_one"),
         create_known_miss(3061000050, "full_buffers_defer_an_upload_three_times"),
         create_known_miss(3077000420, "full_buffers_defer_an_upload_without_a_fault"),
+        create_known_miss(3777000059, "uplink_budget_serves_only_the_other_relays"),
     ],
 )
 def test_carriers_meet_every_deadline(seed):

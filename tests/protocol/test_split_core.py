@@ -211,5 +211,10 @@ def test_ring_that_two_losses_split_elects_in_time():
     Trial(3649500172).run()
 
 
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="its only holder has no crosslink")
+def test_version_on_a_disconnected_satellite_is_repaired_in_time():
+    Trial(3577000224).run()
+
+
 def test_relay_gets_an_outcome_from_a_destroyed_version():
     Trial(3510000103).run()
