@@ -335,12 +335,15 @@ def test_job_continues_from_the_files_of_the_worker_that_retains_it(study, clust
     cluster.workers.remove(study.abandon_checkpoint(is_worker_killed=True))
     study.gate.allow_versions(0)
     (study.job_directory / "status.json").unlink()
+    # The worker deletes the former attempt once the launcher has the new one's first checkpoint.
+    name = "versions/000002.json"
+    [retained] = [file for path in cluster.list_scratch_paths() for file in path.rglob(name)]
+    (link := study.directory / "retained.json").hardlink_to(retained)
     launcher = study.start_launcher()
     wait_for_version(study.job_directory, 3)
     assert find_busy_workers(cluster) == [cluster.workers[-1]]
     [directory] = list_job_directories(cluster, cluster.workers[-1])
-    [retained] = [path for path in cluster.list_scratch_paths() if "retained" in path.name]
-    assert (directory / "versions/000002.json").samefile(retained / "versions/000002.json")
+    assert (directory / name).samefile(link)
     study.gate.allow_versions()
     study.check_completion(launcher)
 
