@@ -18,7 +18,7 @@ Each part takes the transfer that ends first. For an upload, the highest arrival
 Rechecking only the waits within a step of their deadline was rejected, because a missed pass makes the error larger than a step.
 
 In 19 seeds with 40 times each, U stayed the same, and D fell by up to 48 s. At one time of a lossy seed it rose by 1.6 s, to the value of `checker/`: a sampled start had avoided a loss.
-The two checkers still count a loss near a hop's ends differently, so D, like U, can be up to W/64 below that of `checker/`.
+The two checkers still count a loss near a hop's ends differently, so D, like U, can be below that of `checker/`. That is usually under W/64, but an independent review found 41.5 s in seed 3577100002, where W/64 is 1.5 s, and a U that is 354 s above in seed 3577100000. Both predate this fix. At other times, the first seed's U and D are up to 632 s and 607 s above. None of these was traced, and the second seed is an expected failure.
 
 The verdicts of those seeds took 16.7 s of CPU time before and after. That of a lossy job of 22 hours took 1.4 to 1.7 s before, and 0.7 to 1.4 s after, in three runs each on a busy machine.
 

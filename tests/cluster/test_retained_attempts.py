@@ -276,7 +276,7 @@ if "sweep" in sys.orig_argv:
 """
 
 
-def test_worker_keeps_a_result_whose_repair_has_failed(study, cluster, tmp_path):
+def run_after_failed_repair(study, cluster, tmp_path):
     study.overrides = ["stop.max_versions=40", "runtime.checkpoint_interval_s=0.2"]
     study.gate.allow_versions(1)
     patch = patch_environment(tmp_path / "patch", FLIPPED_ARCHIVES + FAILED_REPAIR)
@@ -287,7 +287,17 @@ def test_worker_keeps_a_result_whose_repair_has_failed(study, cluster, tmp_path)
     launcher.wait(WAIT_TIMEOUT_S)
     assert RecordChecker(study.job_directory).list_defects() and study.list_results()
     study.start_launcher().wait(WAIT_TIMEOUT_S)
+
+
+def test_worker_keeps_a_result_whose_repair_has_failed(study, cluster, tmp_path):
+    run_after_failed_repair(study, cluster, tmp_path)
     assert study.list_results()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a complete job is not collected")
+def test_next_command_repeats_a_failed_repair(study, cluster, tmp_path):
+    run_after_failed_repair(study, cluster, tmp_path)
+    assert not RecordChecker(study.job_directory).list_defects()
 
 
 def test_duplicate_job_is_copied_after_the_repair_of_its_original(study, cluster, tmp_path):

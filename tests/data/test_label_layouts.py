@@ -469,3 +469,10 @@ def test_offset_within_a_recording_is_refused(tmp_path, subject, pattern):
     source = write_index(tmp_path, f"file,species,{pattern.format(subject)}", "a.wav,owl,5")
     with pytest.raises(InputError, match="did you mean start_s"):
         find_recordings(source)
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="only listed subjects may have dates")
+def test_dates_of_a_visit_are_no_offsets(tmp_path):
+    create_files(tmp_path, ["a.wav"])
+    source = write_index(tmp_path, "file,species,visit_start", "a.wav,owl,2026-05-01 06:00:00")
+    assert list_usable(source, "segment_s") == [(None,)]

@@ -217,6 +217,14 @@ def test_lossy_download_bound_is_never_later_than_the_checkers(tmp_path):
     assert -step_s <= downloads_s.min() <= downloads_s.max() == 0
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the cause is not traced")
+def test_bound_of_many_parts_is_never_later_than_the_checkers(tmp_path):
+    with contextlib.suppress(ViolationError):
+        Trial(3577100000).run(tmp_path / "run")
+    uploads_s, downloads_s, _ = measure_bound_excesses(tmp_path / "run")
+    assert max(uploads_s.max(), downloads_s.max()) <= 0
+
+
 @pytest.mark.filterwarnings("error::RuntimeWarning")
 def test_lossy_download_in_parts_gives_no_numpy_warning(tmp_path):
     Trial(3577100009).run(tmp_path / "run")
