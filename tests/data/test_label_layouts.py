@@ -447,13 +447,18 @@ def test_id_with_a_thousands_separator_is_no_list(tmp_path, labels, expected):
 def test_start_of_a_recording_is_refused_only_if_it_may_be_an_offset(tmp_path, subject):
     create_files(tmp_path, ["a.wav"])
     header = f"file,species,{subject}_start,{subject}_end"
-    source = write_index(tmp_path, header, "a.wav,owl,2026-05-01 06:00:00,2026-05-01 06:00:03")
-    assert list_usable(source, "segment_s") == [(None,)]
+    for date in ("2026-05-01 06:00:00", "1/5/26 6:00", "20260501T060000", "1 May 2026", "dawn"):
+        source = write_index(tmp_path, header, f"a.wav,owl,{date},{date}")
+        assert list_usable(source, "segment_s") == [(None,)]
     for cells in (
         "5,8",
         "5.0 s,8.0 s",
         "5000ms,8000ms",
         "1 Min,2 Min",
+        "2000 milliseconds,3000 milliseconds",
+        "0m2s,0m5s",
+        "PT2S,PT5S",
+        "00:00:02:12,00:00:05:00",
         "0 days 00:00:05,0 days 00:00:08",
     ):
         with pytest.raises(InputError, match="did you mean start_s"):

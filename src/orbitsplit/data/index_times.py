@@ -33,6 +33,10 @@ _POSSIBLE_POSITION = re.compile(
 _BIRDCLEF_WINDOW_S = 5
 _CELL = re.compile(r"(?:0 days?,? )?(.*?)(?:(ms|min|s)(?:ec|econd|ute)?s?)?$", re.DOTALL)
 _UNITS_S = {"ms": 0.001, "min": 60}
+_UNDATED_NUMBER = re.compile(
+    r"(?!.*(\d[-/.]\d+[-/.]\d|\d{6}|jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec))[^-\d]*\d",
+    re.IGNORECASE,
+)
 
 
 def read_unnamed_segments(table: Table) -> list[tuple[float, float] | None]:
@@ -91,7 +95,10 @@ def _read_times(table: Table) -> dict[str, NDArray[np.float64]]:
                     name
                 ].tolist()
                 values = np.array(list(map(_parse_time, cells)))
-                if np.any(values >= 0) and not np.any(values < 0):
+                # A start can be an offset in any notation, such as `0m2s` or `PT2S`.
+                is_start = _START.match(normalize_column(name))
+                has_offset = is_start and any(map(_UNDATED_NUMBER.match, cells))
+                if (has_offset or np.any(values >= 0)) and not np.any(values < 0):
                     columns[name] = values
     return columns
 
