@@ -1,9 +1,11 @@
 """A command whose output path comes to name another run neither changes nor reports that run."""
 
+import contextlib
 import os
 import signal
 import subprocess
 import sys
+import time
 
 import pytest
 from tests.cluster.loopback import wait_until
@@ -81,23 +83,39 @@ def test_job_ends_without_its_suspended_launcher(tmp_path):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a job writes by path between checks")
 def test_job_writes_nothing_before_it_is_ended(tmp_path):
-    """The fork server, which is the job's parent, makes its next check a second late."""
-    study = tmp_path / "study"
-    swap = f"cd {study}; kill -STOP $PARENT; mv out moved; mv other out; (sleep 1; kill -CONT $PARENT) &"
+    """The launcher and the fork server, which is the job's parent, are late with their checks."""
+    wait = (
+        f"cd {tmp_path}; echo $PARENT > new; mv new pid; until [ -e swapped ]; do sleep 0.05; done"
+    )
     header = f"""
         import os
 
-        def swap_at_version(version):
-            if version == 2 and os.path.exists("{study}/out"):
-                os.system(f"PARENT={{os.getppid()}}; " + {swap!r})
+        def wait_at_version(version):
+            if version == 2 and os.getenv("WAITS"):
+                os.system(f"PARENT={{os.getppid()}}; " + {wait!r})
             return 1
         """
-    files = {"strategy.py": format_strategy(header, "swap_at_version(summary.version)")}
-    run_study(write_study(study, STRATEGY_SETTINGS, files), "other")
-    expected = read_files(study / "other")
+    files = {"strategy.py": format_strategy(header, "wait_at_version(summary.version)")}
+    run_study(study := write_study(tmp_path / "study", STRATEGY_SETTINGS, files), "other")
     command = [sys.executable, "-m", "orbitsplit", "run", "scenario.toml", "--output=out"]
-    subprocess.run([*command, "--processes=1"], cwd=study)
-    assert list(read_files(study / "out").values()) == list(expected.values())
+    environment = os.environ | {"WAITS": "1"}
+    with subprocess.Popen([*command, "--processes=1"], cwd=study, env=environment) as launcher:
+        wait_until((tmp_path / "pid").exists)
+        process_ids = launcher.pid, int((tmp_path / "pid").read_text())
+        try:
+            for process_id in process_ids:
+                os.kill(process_id, signal.SIGSTOP)
+            (study / "out").rename(study / "moved")
+            expected = read_files((study / "other").rename(study / "out"))
+            (tmp_path / "swapped").touch()
+            deadline_s = time.monotonic() + 60
+            with contextlib.suppress(FileNotFoundError):  # The job has replaced a temporary file.
+                while read_files(study / "out") == expected and time.monotonic() < deadline_s:
+                    time.sleep(0.1)
+        finally:
+            for process_id in reversed(process_ids):
+                os.kill(process_id, signal.SIGCONT)
+    assert read_files(study / "out") == expected
 
 
 @pytest.mark.parametrize(("start_study", "name"), [(run_study, ""), (sweep_study, "jobs/seed-1")])
