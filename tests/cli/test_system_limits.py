@@ -2,9 +2,14 @@
 
 import json
 import os
+import resource
 import shutil
 
 import pytest
+
+from orbitsplit import load_run, run_job
+from orbitsplit.backends.forking import fork_children
+from orbitsplit.errors import JobError
 
 THREADED_MODEL_SOURCE = """
 import torch
@@ -60,6 +65,19 @@ def test_descriptor_limit_reduces_the_processes(
         *(verb, path, "--output", tmp_path / "run", "--no-report"),
         shell_prefix=f"ulimit -n {limit} && exec",
     ).expect_exit(0)
+    run = load_run(tmp_path / ("run/jobs/seed-1" if verb == "sweep" else "run"))
+    overrides = {"seed": run.settings["seed"]}
+    expected = run_job(
+        tiny_scenario_path, tmp_path / "one", overrides=overrides, process_limit=1, report=False
+    )
+    assert run.summary["final_digest"] == expected.summary["final_digest"]
+    assert not run.summary["unplanned_faults"]
+
+
+def test_fork_beyond_the_descriptor_limit_names_it(monkeypatch):
+    monkeypatch.setattr(resource, "getrlimit", lambda _: (50, 50))
+    with pytest.raises(JobError, match="ulimit -n is 50"):
+        fork_children(range(50), lambda index, stream: None)
 
 
 def test_failed_write_in_one_process_is_reported(start_command, tiny_scenario_path, tmp_path):

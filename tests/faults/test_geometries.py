@@ -7,6 +7,8 @@ import pytest
 from benchmarks.campaigns.harness import PROGRAM, TINY_SCENARIO_PATH
 from tests.faults.geometries import draw_overrides, draw_slow_crosslink_overrides, run_geometry
 
+from orbitsplit import run_job
+
 KEPT = {"refusal": None, "problems": []}
 
 
@@ -163,3 +165,10 @@ def test_promises_hold_with_short_crosslinks(plane_count, tmp_path):
     if result["refusal"] or any(item[:2] not in ("P4", "F1") for item in result["problems"]):
         pytest.fail(f"only misses of P4 and F1 are known: {result}")
     assert result == KEPT
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the cause is not traced")
+def test_version_reaches_the_relays_in_time_after_a_stations_crash(tmp_path):
+    scenario_path = TINY_SCENARIO_PATH.with_name("station_crash.toml")
+    run = run_job(scenario_path, tmp_path / "run", process_limit=1, report=False)
+    assert not run.verdict.get_check("P4").violations
