@@ -16,7 +16,7 @@ Only four subjects of a start were left to the check of the cells, and that chec
 
 Recordings, sessions and surveys are left to it too, and it reads seconds, milliseconds and minutes with their unit, and pandas' durations. Accepting every column of dates was rejected, because `call_start` can be the time of a call within a long file.
 The first fix exempted every name with one of those words. An independent test showed that `recording_start_offset` then got neither check and labelled whole files. Only `SUBJECT_start`, `_begin`, `_end` and `_stop`, with or without `_time`, are exempt now.
-A further independent test found that notations such as `0m2s` still passed for dates. Such a start is now refused if a cell has a number and no date.
+A further independent test found that notations such as `0m2s` still passed for dates. The start of a recording, session or survey is now refused if a cell has a number and no date. Applying that to `file_start` too was undone, because it refused times of day such as `6:00 AM`.
 
 ## Cost
 

@@ -455,10 +455,6 @@ def test_start_of_a_recording_is_refused_only_if_it_may_be_an_offset(tmp_path, s
         "5.0 s,8.0 s",
         "5000ms,8000ms",
         "1 Min,2 Min",
-        "2000 milliseconds,3000 milliseconds",
-        "0m2s,0m5s",
-        "PT2S,PT5S",
-        "00:00:02:12,00:00:05:00",
         "0 days 00:00:05,0 days 00:00:08",
     ):
         with pytest.raises(InputError, match="did you mean start_s"):
@@ -480,4 +476,22 @@ def test_offset_within_a_recording_is_refused(tmp_path, subject, pattern):
 def test_dates_of_a_visit_are_no_offsets(tmp_path):
     create_files(tmp_path, ["a.wav"])
     source = write_index(tmp_path, "file,species,visit_start", "a.wav,owl,2026-05-01 06:00:00")
+    assert list_usable(source, "segment_s") == [(None,)]
+
+
+@pytest.mark.parametrize(
+    "cell",
+    ["2000 milliseconds", "0m2s", "PT2S", "00:00:02:12", "P0DT0H0M2.500000S", "120000 samples",
+     "00.01.30", "1899-12-31T00:00:02Z", "-1"],
+)  # fmt: skip
+def test_start_of_a_recording_without_a_date_is_refused(tmp_path, cell):
+    create_files(tmp_path, ["a.wav"])
+    with pytest.raises(InputError, match="did you mean start_s"):
+        find_recordings(write_index(tmp_path, "file,species,recording_start", f"a.wav,owl,{cell}"))
+
+
+@pytest.mark.parametrize("cell", ["6:00 AM", "06:00:00Z", "1 Okt 2026", "2026年5月1日 6:00"])
+def test_start_of_a_file_may_be_any_time_of_day(tmp_path, cell):
+    create_files(tmp_path, ["a.wav"])
+    source = write_index(tmp_path, "file,species,file_start", f"a.wav,owl,{cell}")
     assert list_usable(source, "segment_s") == [(None,)]

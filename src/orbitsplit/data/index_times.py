@@ -33,9 +33,9 @@ _POSSIBLE_POSITION = re.compile(
 _BIRDCLEF_WINDOW_S = 5
 _CELL = re.compile(r"(?:0 days?,? )?(.*?)(?:(ms|min|s)(?:ec|econd|ute)?s?)?$", re.DOTALL)
 _UNITS_S = {"ms": 0.001, "min": 60}
-_UNDATED_NUMBER = re.compile(
-    r"(?!.*(\d[-/.]\d+[-/.]\d|\d{6}|jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec))[^-\d]*\d",
-    re.IGNORECASE,
+_DATED_START = re.compile("(recording|session|survey)(start|begin)(time)?")
+_DATE = re.compile(
+    r"\b(19|20)\d\d([-/.]\d+[-/.]\d|\d{4}T)|\d/\d+/\d|(\d[-.]\d+[-.]|[a-zA-Z]{3},? )(19|20)\d\d\b"
 )
 
 
@@ -95,10 +95,11 @@ def _read_times(table: Table) -> dict[str, NDArray[np.float64]]:
                     name
                 ].tolist()
                 values = np.array(list(map(_parse_time, cells)))
-                # A start can be an offset in any notation, such as `0m2s` or `PT2S`.
-                is_start = _START.match(normalize_column(name))
-                has_offset = is_start and any(map(_UNDATED_NUMBER.match, cells))
-                if (has_offset or np.any(values >= 0)) and not np.any(values < 0):
+                # Without a date, it can be an offset in any notation, such as `0m2s` or `PT2S`.
+                has_offset = _DATED_START.fullmatch(normalize_column(name)) and any(
+                    re.search(r"\d", cell) and not _DATE.search(cell) for cell in cells
+                )
+                if has_offset or (np.any(values >= 0) and not np.any(values < 0)):
                     columns[name] = values
     return columns
 
