@@ -6,4 +6,4 @@
 
 **Cause.** It paused only the fork server, and only for a second. A slow job could be ended before its first write.
 
-**Fix.** The test pauses the launcher too, until the job has written. Its assertion is the same, and failed in 8 of 8 runs on loaded cores. The product's window of 0.1 s is still open.
+**Fix.** The test pauses the launcher too, until the job has written. An independent review showed that this still passed in 6 of 16 loaded runs, because a node's disk can notice the replacement first. So the same assertion must now hold in each of 16 attempts. The product's window of 0.1 s is still open.

@@ -7,6 +7,7 @@ import subprocess
 import sys
 import time
 
+import psutil
 import pytest
 from tests.cluster.loopback import wait_until
 from tests.experiment.studies import (
@@ -83,16 +84,21 @@ def test_job_ends_without_its_suspended_launcher(tmp_path):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a job writes by path between checks")
 def test_job_writes_nothing_before_it_is_ended(tmp_path):
+    """In about 40% of the attempts, a node's disk notices the replacement before the first write."""
+    for index in range(16):
+        (tmp_path / str(index)).mkdir()
+        assert_unchanged_after_late_check(tmp_path / str(index))
+
+
+def assert_unchanged_after_late_check(tmp_path):
     """The launcher and the fork server, which is the job's parent, are late with their checks."""
-    wait = (
-        f"cd {tmp_path}; echo $PARENT > new; mv new pid; until [ -e swapped ]; do sleep 0.05; done"
-    )
+    wait = f"cd {tmp_path}; echo $PIDS > new; mv new pid; until [ -e swapped ]; do sleep 0.05; done"
     header = f"""
         import os
 
         def wait_at_version(version):
             if version == 2 and os.getenv("WAITS"):
-                os.system(f"PARENT={{os.getppid()}}; " + {wait!r})
+                os.system(f"PIDS='{{os.getpid()}} {{os.getppid()}}'; " + {wait!r})
             return 1
         """
     files = {"strategy.py": format_strategy(header, "wait_at_version(summary.version)")}
@@ -101,16 +107,19 @@ def test_job_writes_nothing_before_it_is_ended(tmp_path):
     environment = os.environ | {"WAITS": "1"}
     with subprocess.Popen([*command, "--processes=1"], cwd=study, env=environment) as launcher:
         wait_until((tmp_path / "pid").exists)
-        process_ids = launcher.pid, int((tmp_path / "pid").read_text())
+        job_pid, server_pid = map(int, (tmp_path / "pid").read_text().split())
+        process_ids, job = (launcher.pid, server_pid), psutil.Process(job_pid)
         try:
             for process_id in process_ids:
                 os.kill(process_id, signal.SIGSTOP)
             (study / "out").rename(study / "moved")
             expected = read_files((study / "other").rename(study / "out"))
             (tmp_path / "swapped").touch()
-            deadline_s = time.monotonic() + 60
+            deadline_s = time.monotonic() + 20
             with contextlib.suppress(FileNotFoundError):  # The job has replaced a temporary file.
                 while read_files(study / "out") == expected and time.monotonic() < deadline_s:
+                    if job.status() == psutil.STATUS_ZOMBIE:
+                        break
                     time.sleep(0.1)
         finally:
             for process_id in reversed(process_ids):
