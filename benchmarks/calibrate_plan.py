@@ -32,9 +32,9 @@ from growth_benchmark import measure_directory_bytes
 from random_jobs import draw_settings
 
 from orbitsplit import InputError, load_scenario
-from orbitsplit.experiment import capacity, memory_estimate
-from orbitsplit.experiment.preview import costs, disk_space
-from orbitsplit.experiment.preview.forecast import forecast_job
+from orbitsplit.experiment.analysis.preview import costs, disk_space
+from orbitsplit.experiment.analysis.preview.forecast import forecast_job
+from orbitsplit.experiment.execution import capacity, memory_estimate
 from orbitsplit.simulation.world import build_world
 
 # A checkpoint after an interval of wall time would make the disk depend on the load.

@@ -17,10 +17,10 @@ from typing import Any, NamedTuple
 
 from threadpoolctl import threadpool_limits
 
-from orbitsplit.experiment.capacity import Resources
-from orbitsplit.experiment.cluster.rebalancing import MovePlanner
-from orbitsplit.experiment.executor import JobSize, Task
-from orbitsplit.experiment.pooling.job_progress import JobProgress
+from orbitsplit.experiment.execution.capacity import Resources
+from orbitsplit.experiment.execution.executor import JobSize, Task
+from orbitsplit.experiment.sweep.cluster.rebalancing import MovePlanner
+from orbitsplit.experiment.sweep.pooling.job_progress import JobProgress
 from orbitsplit.scenario.sections.control import Stop
 
 MACHINE = Resources(900, 8, 30 << 30)

@@ -35,7 +35,7 @@ from harness import (
 )
 from version_gate import VersionGate
 
-from orbitsplit.experiment.local_executor import build_server_environment
+from orbitsplit.experiment.execution.local_executor import build_server_environment
 from orbitsplit.records.disk_format import BLOCK_BYTES, ROOT_COUNT, encode_disk
 from orbitsplit.records.disk_reader import find_disk_file, open_disk_file
 from orbitsplit.records.layout import DIVERGENCE_FILE

@@ -87,7 +87,7 @@ def main() -> None:
     from orbitsplit.cli.main import main as run_command
 
     if shared.read_control("no-fencing") is not None:
-        from orbitsplit.experiment.joining.journal import SweepState
+        from orbitsplit.experiment.sweep.joining.journal import SweepState
 
         SweepState.is_held = lambda self, lease: True  # type: ignore[method-assign]
     os.stat = shared.wrap_stat(os.stat)

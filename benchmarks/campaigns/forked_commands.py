@@ -19,9 +19,15 @@ from typer.testing import CliRunner
 
 from orbitsplit.cli.main import app
 from orbitsplit.cli.main import main as run_cli
-from orbitsplit.experiment import fork_server, local_executor
+from orbitsplit.experiment import fork_server
+from orbitsplit.experiment.execution import local_executor
 
-PRELOADED_MODULES = ("experiment.tasks", "experiment.launcher", "cli.progress", "verify.checker")
+PRELOADED_MODULES = (
+    "experiment.tasks",
+    "experiment.sweep.launcher",
+    "cli.progress",
+    "verify.checker",
+)
 
 
 class Output(NamedTuple):

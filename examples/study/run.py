@@ -15,9 +15,9 @@ from typing import Any
 import numpy as np
 
 import orbitsplit
-from orbitsplit.experiment.report.charts import create_figure, get_color, use_report_style
-from orbitsplit.experiment.report.comparisons import estimate_difference
-from orbitsplit.experiment.report.legends import add_legend
+from orbitsplit.experiment.analysis.report.charts import create_figure, get_color, use_report_style
+from orbitsplit.experiment.analysis.report.comparisons import estimate_difference
+from orbitsplit.experiment.analysis.report.legends import add_legend
 
 SWEEP_PATH = Path(__file__).with_name("sweep.toml")
 # The target that the time is measured to, in the mean of this many successive versions. The time is

@@ -9,13 +9,13 @@ from typing import TYPE_CHECKING
 if TYPE_CHECKING:
     from orbitsplit.data.audio import import_audio
     from orbitsplit.errors import InputError, JobError
-    from orbitsplit.experiment.copied_records import verify_run
-    from orbitsplit.experiment.launcher import plan_job, run_job
-    from orbitsplit.experiment.preview.sweep import plan_sweep
-    from orbitsplit.experiment.report import write_report
-    from orbitsplit.experiment.status import read_status
-    from orbitsplit.experiment.sweep import run_sweep
-    from orbitsplit.experiment.sweep_record import SweepResult
+    from orbitsplit.experiment.analysis.preview.sweep import plan_sweep
+    from orbitsplit.experiment.analysis.report import write_report
+    from orbitsplit.experiment.job.copied_records import verify_run
+    from orbitsplit.experiment.sweep.command import run_sweep
+    from orbitsplit.experiment.sweep.launcher import plan_job, run_job
+    from orbitsplit.experiment.sweep.status import read_status
+    from orbitsplit.experiment.sweep.sweep_record import SweepResult
     from orbitsplit.inference.detection import predict_audio
     from orbitsplit.inference.evaluation import evaluate_run
     from orbitsplit.inference.export import export_run
@@ -49,21 +49,21 @@ _MODULE_NAMES = {
     "JobError": "errors",
     "Run": "records.run",
     "Scenario": "scenario",
-    "SweepResult": "experiment.sweep_record",
+    "SweepResult": "experiment.sweep.sweep_record",
     "evaluate_run": "inference.evaluation",
     "export_run": "inference.export",
     "import_audio": "data.audio",
     "load_run": "records.run",
     "load_scenario": "scenario",
     "load_sweep": "scenario",
-    "plan_job": "experiment.launcher",
-    "plan_sweep": "experiment.preview.sweep",
+    "plan_job": "experiment.sweep.launcher",
+    "plan_sweep": "experiment.analysis.preview.sweep",
     "predict_audio": "inference.detection",
-    "read_status": "experiment.status",
-    "run_job": "experiment.launcher",
-    "run_sweep": "experiment.sweep",
-    "verify_run": "experiment.copied_records",
-    "write_report": "experiment.report",
+    "read_status": "experiment.sweep.status",
+    "run_job": "experiment.sweep.launcher",
+    "run_sweep": "experiment.sweep.command",
+    "verify_run": "experiment.job.copied_records",
+    "write_report": "experiment.analysis.report",
 }
 
 

@@ -15,6 +15,9 @@ from typing import NamedTuple
 ROOT = Path("/")
 MAX_SHARED_JOB_COUNT = 24  # at once, on one set of standing hosts
 MAX_PROCESS_COUNT = 1000
+LAUNCHER_PROCESS_COUNT = 2  # The launcher and the fork server.
+JOB_SERVICE_PROCESS_COUNT = 2  # A job's coordinator and evaluator.
+MAX_NODE_PROCESS_COUNT = MAX_PROCESS_COUNT - LAUNCHER_PROCESS_COUNT - JOB_SERVICE_PROCESS_COUNT
 
 # The limit files, the usage file and the prefix of the keys in memory.stat, in cgroup v2 and v1.
 _MEMORY_FILES = (

@@ -7,7 +7,7 @@ import pytest
 from tests.seeded.agreement import list_checker_violations
 
 from orbitsplit import load_run, plan_job
-from orbitsplit.experiment.preview.text import format_preview
+from orbitsplit.experiment.analysis.preview.text import format_preview
 from orbitsplit.records.events import ContributionRefused
 from orbitsplit.units import SECOND_US
 from orbitsplit.verify.checker import judge_records

@@ -62,7 +62,7 @@ class Descriptor:
         os.kill(os.getpid(), signal.SIGTERM)
         time.sleep(60)
 
-sys.modules["orbitsplit.experiment.status"] = module = type(sys)("status")
+sys.modules["orbitsplit.experiment.sweep.status"] = module = type(sys)("status")
 module.read_status = lambda path: type("Owner", (), {"attribute": Descriptor()})
 main.main()
 """

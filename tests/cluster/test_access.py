@@ -18,10 +18,10 @@ pytest.importorskip("distributed")
 
 from tests.cluster.loopback import WAIT_TIMEOUT_S
 
-from orbitsplit.backends.cluster import wire
-from orbitsplit.backends.cluster.tls import TlsSettings
+from orbitsplit.backends.remote import wire
+from orbitsplit.backends.remote.tls import TlsSettings
 from orbitsplit.errors import JobError
-from orbitsplit.experiment.cluster import tasks
+from orbitsplit.experiment.sweep.cluster import tasks
 
 OTHER_USER_ID = 65534
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")

@@ -2,9 +2,9 @@
 
 import pytest
 
-from orbitsplit.experiment.capacity import Resources, can_fit_jobs
-from orbitsplit.experiment.cluster.balance import WorkerSpeeds, adjust_machines
-from orbitsplit.experiment.executor import JobSize, Task
+from orbitsplit.experiment.execution.capacity import Resources, can_fit_jobs
+from orbitsplit.experiment.execution.executor import JobSize, Task
+from orbitsplit.experiment.sweep.cluster.balance import WorkerSpeeds, adjust_machines
 
 
 @pytest.fixture

@@ -6,7 +6,7 @@ import math
 
 import pytest
 
-from orbitsplit.backends.cluster.balancer import Balancer, Machine
+from orbitsplit.backends.remote.balancer import Balancer, Machine
 from orbitsplit.backends.workers.dispatcher import PendingRound
 from orbitsplit.backends.workers.frames import RoundRequest, RoundResult
 from orbitsplit.learning.training.plan import RoundPlan

@@ -26,7 +26,7 @@ from tests.cluster.loopback import (
 )
 from tests.cluster.test_pools import assert_same_records, run_locally
 
-from orbitsplit.experiment.cluster.workers import WorkerTable
+from orbitsplit.experiment.sweep.cluster.workers import WorkerTable
 
 LONG_JOB = ["--set=stop.max_versions=25", "--processes=12"]
 LARGE_MODEL = "--set=model.hidden_units=[96]"  # its packets' bodies are detached
@@ -34,7 +34,7 @@ LARGE_MODEL = "--set=model.hidden_units=[96]"  # its packets' bodies are detache
 # The silence is the fence timeout of the default `hang_timeout_s` of 60 s.
 EXPIRING_TIMEOUT = """
 import time
-from orbitsplit.backends.cluster.agent_pool import AgentPool
+from orbitsplit.backends.remote.agent_pool import AgentPool
 
 
 def probe_and_expire(pool, probe_machines=AgentPool.probe_machines):
@@ -301,7 +301,9 @@ def test_tls_covers_the_connections_between_nodes(
 
 
 def test_worker_with_other_source_is_refused(start_cluster, scenario_path, tmp_path):
-    source = "import orbitsplit.experiment.cluster.tasks as tasks\ntasks.SOURCE_DIGEST = 'old'\n"
+    source = (
+        "import orbitsplit.experiment.sweep.cluster.tasks as tasks\ntasks.SOURCE_DIGEST = 'old'\n"
+    )
     cluster = start_cluster(first_environment=patch_environment(tmp_path / "patch", source))
     launcher = cluster.start_command(
         "run", scenario_path, "--output", tmp_path / "run", stderr=subprocess.PIPE

@@ -5,8 +5,8 @@ from tests.data.array_studies import LARGE_ARRAYS, write_arrays, write_factory_s
 from tests.experiment.studies import get_digest, run_study, sweep_study, write_files, write_study
 
 from orbitsplit import InputError
-from orbitsplit.experiment.cluster import data_transfer
-from orbitsplit.experiment.cluster.inputs import InputFile
+from orbitsplit.experiment.sweep.cluster import data_transfer
+from orbitsplit.experiment.sweep.cluster.inputs import InputFile
 from orbitsplit.records import file_digests
 
 

@@ -12,15 +12,15 @@ from tests.experiment.test_deletion import read_files
 
 from orbitsplit import run_job, run_sweep
 from orbitsplit.backends.build_identity import compute_build_digest
-from orbitsplit.experiment.cluster.matching import WorkerMatcher
-from orbitsplit.experiment.cluster.tasks import MachineType
+from orbitsplit.experiment.sweep.cluster.matching import WorkerMatcher
+from orbitsplit.experiment.sweep.cluster.tasks import MachineType
 from orbitsplit.records.layout import RUN_ID_FILE
 from orbitsplit.records.machine import MachineIdentity, Platform, record_machine
 
 # This worker is preferred as a root, and its disk is full from version 2 on.
 FILLING_DISK = """
 import errno, os, pathlib
-from orbitsplit.experiment import capacity
+from orbitsplit.experiment.execution import capacity
 from orbitsplit.experiment.job import results
 
 measure_machine, write_version = capacity.measure_machine, results.write_version
@@ -115,7 +115,7 @@ def test_worker_runs_only_the_jobs_whose_peaks_fit_its_disk(start_sweep, tmp_pat
     """The probe finds less than two jobs need. The worker lists its attempts as each one begins."""
     source = f"""
 import shutil
-from orbitsplit.experiment.cluster import tasks
+from orbitsplit.experiment.sweep.cluster import tasks
 
 def read_usage(path):
     return shutil.disk_usage(path)._replace(free=100_000)
@@ -245,7 +245,7 @@ def test_job_fails_if_the_only_workers_disk_is_read_only(start_sweep, tmp_path):
 def test_job_is_repeated_if_its_only_worker_damages_its_scenario(start_sweep, tmp_path):
     source = f"""
 import pathlib
-from orbitsplit.experiment.cluster import tasks
+from orbitsplit.experiment.sweep.cluster import tasks
 
 def run_task(session, task, *arguments, run_any_task=tasks._run_task):
     if task.kind == "job" and not (marker := pathlib.Path({str(tmp_path / "damaged")!r})).exists():
@@ -269,7 +269,7 @@ def raise_full_disk(*arguments):
 def write_or_fail(disk, write, *arguments):
     guard_write(disk, raise_full_disk if os.path.exists({marker_path!r}) else write, *arguments)
 
-if "orbitsplit.backends.cluster.agent" in sys.orig_argv:
+if "orbitsplit.backends.remote.agent" in sys.orig_argv:
     from orbitsplit.backends.node_disk import NodeDisk
 
     guard_write, NodeDisk._guard_write = NodeDisk._guard_write, write_or_fail

@@ -7,10 +7,10 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from tests.cluster.loopback import WAIT_TIMEOUT_S, wait_until
 
-from orbitsplit.backends.cluster import wire
-from orbitsplit.backends.cluster.frames import Endpoint
-from orbitsplit.backends.cluster.peer_channel import OutgoingChannel
 from orbitsplit.backends.frames import EnvelopeBatch
+from orbitsplit.backends.remote import wire
+from orbitsplit.backends.remote.frames import Endpoint
+from orbitsplit.backends.remote.peer_channel import OutgoingChannel
 from orbitsplit.backends.transport import Poller, receive_exactly
 
 CREDENTIALS = wire.Credentials(b"secret")

@@ -17,10 +17,10 @@ from tests.cluster.test_idle_workers import write_sweep
 from tests.cluster.test_pools import assert_same_records, count_remote_rounds, run_locally
 
 from orbitsplit import InputError, load_run, run_sweep
-from orbitsplit.backends.cluster import wire
+from orbitsplit.backends.remote import wire
 from orbitsplit.backends.transport import receive_exactly
-from orbitsplit.experiment.pooling import access
-from orbitsplit.experiment.pooling.executor import PoolState
+from orbitsplit.experiment.sweep.pooling import access
+from orbitsplit.experiment.sweep.pooling.executor import PoolState
 
 
 @pytest.fixture

@@ -10,12 +10,12 @@ from concurrent.futures import ThreadPoolExecutor
 import msgspec
 import pytest
 
-from orbitsplit.backends.cluster import wire
-from orbitsplit.backends.cluster.frames import Endpoint
-from orbitsplit.backends.cluster.handshake import Handshake, PolledHandshake
-from orbitsplit.backends.cluster.tcp_peers import TcpPeers
-from orbitsplit.backends.cluster.tls import TlsSettings, wrap_stream
 from orbitsplit.backends.frames import EnvelopeBatch
+from orbitsplit.backends.remote import wire
+from orbitsplit.backends.remote.frames import Endpoint
+from orbitsplit.backends.remote.handshake import Handshake, PolledHandshake
+from orbitsplit.backends.remote.tcp_peers import TcpPeers
+from orbitsplit.backends.remote.tls import TlsSettings, wrap_stream
 from orbitsplit.backends.transport import SEND_BUFFER_BYTES, Connection, Poller, receive_exactly
 
 pytest.importorskip("psutil")

@@ -3,7 +3,7 @@
 import pytest
 from tests.experiment.studies import write_study
 
-from orbitsplit.experiment.saved_verdict import load_saved_verdict
+from orbitsplit.experiment.job.saved_verdict import load_saved_verdict
 from orbitsplit.verify import verify_run
 
 

@@ -20,8 +20,8 @@ from tests.cluster.loopback import (
 from tests.simulation.test_archive_disks import start_trial
 
 import orbitsplit
-from orbitsplit.backends.cluster.disks import ClusterDisks
 from orbitsplit.backends.recovery import list_satellite_disks, read_versions
+from orbitsplit.backends.remote.disks import ClusterDisks
 from orbitsplit.errors import RestartError
 from orbitsplit.protocol.consensus.record import (
     RECORD_KEY,
@@ -135,8 +135,8 @@ def test_job_has_all_copies_if_an_agent_dies_before_its_disks_are_collected(
     # The first agent that is asked for its current disks exits.
     source = f"""
 import os, sys
-if "orbitsplit.backends.cluster.agent" in sys.orig_argv:
-    from orbitsplit.backends.cluster import archive
+if "orbitsplit.backends.remote.agent" in sys.orig_argv:
+    from orbitsplit.backends.remote import archive
     pack_files = archive.pack_files
 
     def exit_once(*arguments):

@@ -5,7 +5,7 @@ from tests.cluster.loopback import WAIT_TIMEOUT_S, patch_environment, read_json
 
 def test_root_whose_call_fails_counts_as_lost(cluster, scenario_path, tmp_path):
     source = """
-from orbitsplit.experiment.cluster.remote_job import RemoteJob
+from orbitsplit.experiment.sweep.cluster.remote_job import RemoteJob
 
 call_worker, errors = RemoteJob._call_worker, [ConnectionResetError()]
 

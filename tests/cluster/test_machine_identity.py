@@ -15,7 +15,7 @@ import orbitsplit
 # It stands for another PyTorch build. It also looks the largest, so it is the first choice.
 OTHER_ROUNDING = """
 import orbitsplit.data.clip_array as clip_array
-import orbitsplit.experiment.capacity as capacity
+import orbitsplit.experiment.execution.capacity as capacity
 
 standardize_images, measure_machine = clip_array.standardize_images, capacity.measure_machine
 clip_array.standardize_images = lambda images, mean, scale: standardize_images(images, mean, scale * 1.01)

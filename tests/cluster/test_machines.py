@@ -9,15 +9,15 @@ import pytest
 from tests.cluster.loopback import wait_until
 
 import orbitsplit
-from orbitsplit.backends.cluster import frames, wire
-from orbitsplit.backends.cluster.archive import unpack_files
-from orbitsplit.backends.cluster.disks import ClusterDisks
-from orbitsplit.backends.cluster.handshake import Handshake
-from orbitsplit.backends.cluster.machine_placement import MachinePlacement, place_on_machines
-from orbitsplit.backends.cluster.root_link import RemoteFiles, RootLink
-from orbitsplit.backends.cluster.tcp_peers import TcpPeers
 from orbitsplit.backends.frames import EnvelopeBatch
 from orbitsplit.backends.recovery import read_discarded_digests, write_discarded_digests
+from orbitsplit.backends.remote import frames, wire
+from orbitsplit.backends.remote.archive import unpack_files
+from orbitsplit.backends.remote.disks import ClusterDisks
+from orbitsplit.backends.remote.handshake import Handshake
+from orbitsplit.backends.remote.machine_placement import MachinePlacement, place_on_machines
+from orbitsplit.backends.remote.root_link import RemoteFiles, RootLink
+from orbitsplit.backends.remote.tcp_peers import TcpPeers
 from orbitsplit.backends.transport import Poller, RequestStream
 from orbitsplit.errors import JobError
 from orbitsplit.protocol.consensus.record import get_domain

@@ -11,7 +11,7 @@ pytest.importorskip("distributed")
 
 
 def test_last_collection_removes_only_abandoned_batches(tmp_path, monkeypatch):
-    from orbitsplit.experiment.cluster import outboxes, tasks
+    from orbitsplit.experiment.sweep.cluster import outboxes, tasks
 
     def exit_within_batch():
         with open_batch(outbox) as directory:

@@ -4,8 +4,8 @@ import msgspec
 import numpy as np
 import pytest
 
-from orbitsplit.backends.cluster.frame_packing import FramePacker
 from orbitsplit.backends.frames import EnvelopeBatch
+from orbitsplit.backends.remote.frame_packing import FramePacker
 from orbitsplit.protocol.consensus.record import VersionInfo
 from orbitsplit.protocol.messages import VersionPart
 from orbitsplit.records.packing import CHUNK_BYTES, pack_words, unpack_words

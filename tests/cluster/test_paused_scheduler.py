@@ -14,8 +14,12 @@ import distributed
 from tests.cluster.loopback import WAIT_TIMEOUT_S, patch_environment, wait_until
 
 from orbitsplit.errors import JobError
-from orbitsplit.experiment.cluster.connection import REPLY_TIMEOUT_S, SchedulerConnection, _Client
-from orbitsplit.experiment.cluster.workers import WorkerTable
+from orbitsplit.experiment.sweep.cluster.connection import (
+    REPLY_TIMEOUT_S,
+    SchedulerConnection,
+    _Client,
+)
+from orbitsplit.experiment.sweep.cluster.workers import WorkerTable
 
 
 def test_calls_fail_until_the_scheduler_continues(cluster):

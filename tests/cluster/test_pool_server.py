@@ -5,10 +5,10 @@ import contextlib
 import msgspec
 import pytest
 
-from orbitsplit.backends.cluster import wire
-from orbitsplit.backends.cluster.pool_frames import PoolDescription, PoolHeartbeat
-from orbitsplit.backends.cluster.pool_list import PoolAccess
-from orbitsplit.backends.cluster.pool_server import _PoolServer
+from orbitsplit.backends.remote import wire
+from orbitsplit.backends.remote.pool_frames import PoolDescription, PoolHeartbeat
+from orbitsplit.backends.remote.pool_list import PoolAccess
+from orbitsplit.backends.remote.pool_server import _PoolServer
 from orbitsplit.backends.transport import Connection, Poller
 from orbitsplit.backends.workers.dispatcher import Dispatcher
 from orbitsplit.backends.workers.frames import RoundRequest, VersionRequest

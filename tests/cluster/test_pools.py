@@ -196,7 +196,7 @@ def test_fork_and_extension_run_on_a_worker(cluster, scenario_path, tmp_path):
 
 def test_job_that_exceeds_a_workers_memory_is_spread(start_cluster, scenario_path, tmp_path):
     source = (
-        "import orbitsplit.experiment.capacity as c\n"
+        "import orbitsplit.experiment.execution.capacity as c\n"
         "measure_machine = c.measure_machine\n"
         "c.measure_machine = lambda: measure_machine()._replace(memory_byte_count=1 << 20)\n"
     )

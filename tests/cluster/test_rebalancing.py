@@ -9,18 +9,18 @@ import msgspec
 import pytest
 from benchmarks import move_simulation
 
-from orbitsplit.experiment.capacity import Resources
-from orbitsplit.experiment.cluster import rebalancing
-from orbitsplit.experiment.cluster.rebalancing import MovePlanner
-from orbitsplit.experiment.executor import JobSize, Task
-from orbitsplit.experiment.pooling.allocation import (
+from orbitsplit.experiment.execution.capacity import Resources
+from orbitsplit.experiment.execution.executor import JobSize, Task
+from orbitsplit.experiment.sweep.cluster import rebalancing
+from orbitsplit.experiment.sweep.cluster.rebalancing import MovePlanner
+from orbitsplit.experiment.sweep.pooling.allocation import (
     MAX_POOL_COUNT,
     PoolDemand,
     choose_job,
     create_pool_task,
 )
-from orbitsplit.experiment.pooling.job_progress import JobProgress
-from orbitsplit.experiment.pooling.rate_model import RateModel
+from orbitsplit.experiment.sweep.pooling.job_progress import JobProgress
+from orbitsplit.experiment.sweep.pooling.rate_model import RateModel
 from orbitsplit.scenario import format_scenario, load_scenario
 
 MACHINE = Resources(500, 8, 32 << 30)

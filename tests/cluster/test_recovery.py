@@ -20,9 +20,9 @@ from tests.cluster.loopback import (
     wait_until,
 )
 
-from orbitsplit.backends.cluster import wire
-from orbitsplit.backends.cluster.tls import TlsSettings
-from orbitsplit.experiment.cluster.connection import SchedulerConnection
+from orbitsplit.backends.remote import wire
+from orbitsplit.backends.remote.tls import TlsSettings
+from orbitsplit.experiment.sweep.cluster.connection import SchedulerConnection
 
 FULL_DISK = """
 import os
@@ -32,9 +32,9 @@ os.statvfs = lambda path, read=os.statvfs: os.statvfs_result((*read(path)[:3], 0
 # short timeout, so that load fences no other machine.
 PARTITION = """
 import errno, os, socket, sys
-from orbitsplit.backends.cluster import reachability
+from orbitsplit.backends.remote import reachability
 
-if "orbitsplit.backends.cluster.agent" in sys.orig_argv:
+if "orbitsplit.backends.remote.agent" in sys.orig_argv:
     silent = socket.create_server(("127.0.0.1", 0), backlog=0)
     blocker = socket.create_connection(silent.getsockname())  # It fills the backlog.
     connect_ex, address = socket.socket.connect_ex, silent.getsockname()
@@ -96,7 +96,7 @@ def test_spread_job_fences_a_machine_that_cannot_reach_the_others(
 
 def test_silence_may_last_until_the_retransmission_after_a_partition():
     """TCP doubles its interval, so after a partition of 57 s it retransmits at about 105 s."""
-    from orbitsplit.backends.cluster.agent_pool import compute_fence_timeout_s
+    from orbitsplit.backends.remote.agent_pool import compute_fence_timeout_s
 
     for timeout_s in (1, 20, 60):
         times_s = (0.2 * (2**count - 1) for count in range(20))

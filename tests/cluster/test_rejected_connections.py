@@ -8,10 +8,10 @@ import pytest
 from tests.cluster.loopback import WAIT_TIMEOUT_S, read_json, wait_for_version, wait_until
 from tests.cluster.test_short_partitions import fail_connections, hosts  # noqa: F401
 
-from orbitsplit.backends.cluster import wire
-from orbitsplit.backends.cluster.frames import Endpoint
-from orbitsplit.backends.cluster.reachability import Reachability
 from orbitsplit.backends.frames import EnvelopeBatch
+from orbitsplit.backends.remote import wire
+from orbitsplit.backends.remote.frames import Endpoint
+from orbitsplit.backends.remote.reachability import Reachability
 
 
 @pytest.mark.parametrize("error_number", [errno.ECONNREFUSED, errno.EACCES, errno.EPERM])

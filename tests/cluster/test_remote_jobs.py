@@ -225,9 +225,7 @@ def test_worker_verifies_a_job_with_the_users_code(
 
 
 def test_result_in_many_parts_arrives_whole(start_cluster, scenario_path, tmp_path):
-    source = (
-        "import orbitsplit.experiment.cluster.transfers as t\nt.MAX_BATCH_BYTE_COUNT = 100_000\n"
-    )
+    source = "import orbitsplit.experiment.sweep.cluster.transfers as t\nt.MAX_BATCH_BYTE_COUNT = 100_000\n"
     cluster = start_cluster(environment=patch_environment(tmp_path / "patch", source))
     arguments = ["run", scenario_path, "--output", tmp_path / "run", "--processes=1"]
     assert cluster.start_command(*arguments, span_machines="auto").wait(WAIT_TIMEOUT_S) == 0

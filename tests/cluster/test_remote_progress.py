@@ -14,12 +14,12 @@ pytest.importorskip("distributed")
 from tests.experiment.interruptions import run_until_killed
 
 from orbitsplit import load_run, read_status
-from orbitsplit.backends.cluster.pool_list import PoolAccess
-from orbitsplit.backends.cluster.remote_pools import RemotePools
-from orbitsplit.backends.cluster.wire import Credentials
-from orbitsplit.experiment.cluster import tasks
-from orbitsplit.experiment.cluster.remote_job import Attempt, RemoteJob
+from orbitsplit.backends.remote.pool_list import PoolAccess
+from orbitsplit.backends.remote.remote_pools import RemotePools
+from orbitsplit.backends.remote.wire import Credentials
 from orbitsplit.experiment.measures import get_end_time_s
+from orbitsplit.experiment.sweep.cluster import tasks
+from orbitsplit.experiment.sweep.cluster.remote_job import Attempt, RemoteJob
 
 PROGRESS_FILES = {
     "metrics.csv": b"version,time_s,is_drain\n30,90000,0\n",

@@ -13,11 +13,11 @@ from tests.cluster.loopback import WAIT_TIMEOUT_S, patch_environment, read_json,
 from tests.cluster.test_listeners import TICKET, create_tls  # noqa: F401
 
 import orbitsplit
-from orbitsplit.backends.cluster import wire
-from orbitsplit.backends.cluster.frames import Endpoint
-from orbitsplit.backends.cluster.reachability import Reachability
-from orbitsplit.backends.cluster.tcp_peers import TcpPeers
 from orbitsplit.backends.frames import EnvelopeBatch, PacketBody
+from orbitsplit.backends.remote import wire
+from orbitsplit.backends.remote.frames import Endpoint
+from orbitsplit.backends.remote.reachability import Reachability
+from orbitsplit.backends.remote.tcp_peers import TcpPeers
 from orbitsplit.backends.transport import Poller
 from orbitsplit.protocol import messages
 from orbitsplit.simulation.control import DetachedBody
@@ -26,7 +26,7 @@ from orbitsplit.simulation.control import DetachedBody
 RESETS = """
 import itertools, socket, struct, sys, weakref
 
-if "orbitsplit.backends.cluster.agent" in sys.orig_argv:
+if "orbitsplit.backends.remote.agent" in sys.orig_argv:
     outgoing, counts = weakref.WeakSet(), itertools.count(1)
     connect_ex, send, sendmsg = socket.socket.connect_ex, socket.socket.send, socket.socket.sendmsg
 
@@ -56,9 +56,9 @@ if "orbitsplit.backends.cluster.agent" in sys.orig_argv:
 # short timeout, so that load fences no other machine.
 FIREWALL = """
 import socket, sys
-from orbitsplit.backends.cluster import reachability
+from orbitsplit.backends.remote import reachability
 
-if "orbitsplit.backends.cluster.agent" in sys.orig_argv:
+if "orbitsplit.backends.remote.agent" in sys.orig_argv:
     connect_ex, create_reachability = socket.socket.connect_ex, reachability.Reachability
     socket.socket.connect_ex = lambda self, target: connect_ex(
         self, FIREWALL_ADDRESS if self.family == socket.AF_INET else target

@@ -32,14 +32,14 @@ from tests.cluster.test_remote_jobs import (
 )
 from tests.experiment.studies import format_strategy, write_study
 
-from orbitsplit.experiment.cluster import tasks
-from orbitsplit.experiment.cluster.job_key import create_job_key, is_superseded
-from orbitsplit.experiment.executor import Task
+from orbitsplit.experiment.execution.executor import Task
+from orbitsplit.experiment.sweep.cluster import tasks
+from orbitsplit.experiment.sweep.cluster.job_key import create_job_key, is_superseded
 from orbitsplit.records.checksums import RecordChecker
 
 FULL_LAUNCHER_DISK = """
 import errno
-from orbitsplit.experiment import remote_result
+from orbitsplit.experiment.sweep import remote_result
 
 def raise_full_disk(*arguments):
     raise OSError(errno.ENOSPC, "No space left on device")
@@ -51,7 +51,7 @@ remote_result.accept_staged_records = raise_full_disk
 FLIPPED_ARCHIVES = """
 import os, sys
 if "sweep" in sys.orig_argv:
-    from orbitsplit.experiment.cluster import record_copy
+    from orbitsplit.experiment.sweep.cluster import record_copy
 
     def stage_result(self, source, stage_result=record_copy.RecordCopy.stage_result):
         for path in self._directory.glob("disks/*"):

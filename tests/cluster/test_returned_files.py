@@ -16,7 +16,7 @@ from tests.experiment.interruptions import SCENARIO_PATH
 from tests.experiment.studies import list_input_names, read_artifact_words, write_study
 
 from orbitsplit import load_run
-from orbitsplit.backends.cluster.machines import ClusterSpawner
+from orbitsplit.backends.remote.machines import ClusterSpawner
 from orbitsplit.errors import MachinesLostError
 from orbitsplit.scenario import load_scenario
 from orbitsplit.simulation.world import build_world
@@ -79,7 +79,7 @@ def test_files_of_merged_rounds_outlast_their_pools(cluster, version_gate, tmp_p
 # Without probes, the root waits at version 5 until the test has deleted `MARKER_PATH`.
 PAUSE = """
 import os, time
-from orbitsplit.backends.cluster import agent_pool, machines
+from orbitsplit.backends.remote import agent_pool, machines
 from orbitsplit.experiment.job import coordinator
 
 def publish_version(self, published, publish_version=coordinator.Results.publish_version):

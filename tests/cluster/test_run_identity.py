@@ -3,7 +3,7 @@
 import shutil
 import uuid
 
-from orbitsplit.backends.cluster.run_identity import claim_cluster_id, read_identity
+from orbitsplit.backends.remote.run_identity import claim_cluster_id, read_identity
 from orbitsplit.records.layout import CLUSTER_ID_FILE
 
 

@@ -9,8 +9,8 @@ from tests.cluster.test_data_directories import create_sender
 from tests.experiment.studies import format_strategy, run_study, write_files, write_study
 
 from orbitsplit import InputError, load_run, load_scenario
-from orbitsplit.experiment.cluster.inputs import InputFile, relocate_inputs
-from orbitsplit.experiment.inputs import describe_inputs
+from orbitsplit.experiment.job.inputs import describe_inputs
+from orbitsplit.experiment.sweep.cluster.inputs import InputFile, relocate_inputs
 from orbitsplit.records.files import hash_file
 
 HEADER = """

@@ -8,10 +8,10 @@ from types import SimpleNamespace
 import pytest
 from tests.cluster.loopback import WAIT_TIMEOUT_S, wait_until
 
-from orbitsplit.backends.cluster import wire
-from orbitsplit.backends.cluster.frames import Endpoint
-from orbitsplit.backends.cluster.tcp_peers import TcpPeers
 from orbitsplit.backends.frames import EnvelopeBatch
+from orbitsplit.backends.remote import wire
+from orbitsplit.backends.remote.frames import Endpoint
+from orbitsplit.backends.remote.tcp_peers import TcpPeers
 from orbitsplit.backends.transport import Poller
 
 

@@ -184,7 +184,7 @@ def test_result_that_a_worker_has_kept_counts_unless_an_input_differs(
 @pytest.fixture
 def collect_outbox(tmp_path, monkeypatch):
     """It moves `tmp_path / "outbox"` to `tmp_path / "run"`, as a new command would."""
-    outboxes = pytest.importorskip("orbitsplit.experiment.cluster.outboxes")
+    outboxes = pytest.importorskip("orbitsplit.experiment.sweep.cluster.outboxes")
     monkeypatch.setattr(outboxes, "MAX_REPLY_BYTE_COUNT", 4)
     monkeypatch.setattr(outboxes.tasks, "get_outbox", lambda name: tmp_path / "outbox")
     (tmp_path / "run").mkdir()

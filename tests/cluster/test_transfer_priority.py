@@ -7,8 +7,8 @@ import pytest
 
 pytest.importorskip("distributed")
 
-from orbitsplit.experiment.cluster import remote_job, transfer_priority
-from orbitsplit.experiment.cluster.remote_job import Attempt, RemoteJob
+from orbitsplit.experiment.sweep.cluster import remote_job, transfer_priority
+from orbitsplit.experiment.sweep.cluster.remote_job import Attempt, RemoteJob
 
 
 class Launcher:

@@ -18,11 +18,11 @@ pytest.importorskip("distributed")
 
 import distributed
 
-from orbitsplit.experiment.cluster import tasks, transfers
-from orbitsplit.experiment.cluster.calls import WorkerCalls
-from orbitsplit.experiment.cluster.connection import SchedulerConnection
-from orbitsplit.experiment.cluster.file_pieces import divide_range
-from orbitsplit.experiment.cluster.remote_job import Attempt, RemoteJob
+from orbitsplit.experiment.sweep.cluster import tasks, transfers
+from orbitsplit.experiment.sweep.cluster.calls import WorkerCalls
+from orbitsplit.experiment.sweep.cluster.connection import SchedulerConnection
+from orbitsplit.experiment.sweep.cluster.file_pieces import divide_range
+from orbitsplit.experiment.sweep.cluster.remote_job import Attempt, RemoteJob
 
 
 @pytest.mark.parametrize("attempt_count", [1, 3, 40, 200])
@@ -122,7 +122,7 @@ def test_only_the_commands_threads_share_one_heap_that_is_trimmed(cluster, is_co
 import contextlib, ctypes, sys, threading
 from orbitsplit import InputError
 from orbitsplit.cli.main import app
-from orbitsplit.experiment.cluster import connection
+from orbitsplit.experiment.sweep.cluster import connection
 from orbitsplit.learning.memory import read_anonymous_memory
 from tests.cluster.loopback import wait_until
 

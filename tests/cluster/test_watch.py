@@ -2,7 +2,7 @@
 
 from tests.cluster.loopback import WAIT_TIMEOUT_S, wait_for_version, wait_until
 
-from orbitsplit.experiment.watch.pages import build_live_page
+from orbitsplit.experiment.analysis.watch.pages import build_live_page
 
 
 def test_page_has_the_target_and_new_versions_also_in_an_extension(

@@ -8,8 +8,8 @@ import pytest
 pytest.importorskip("distributed")
 
 from orbitsplit.errors import JobError
-from orbitsplit.experiment import launcher
-from orbitsplit.experiment.cluster import executor, matching, workers
+from orbitsplit.experiment.sweep import launcher
+from orbitsplit.experiment.sweep.cluster import executor, matching, workers
 
 
 def test_silent_worker_delays_a_command_only_once_and_briefly(monkeypatch):

@@ -4,7 +4,7 @@ import pytest
 
 from orbitsplit import load_scenario
 from orbitsplit.contacts.plan import build_contact_plan
-from orbitsplit.experiment.migration.settings import apply_kept_defaults
+from orbitsplit.experiment.job.migration.settings import apply_kept_defaults
 from orbitsplit.fleet.relays import build_relays
 from orbitsplit.records.earlier_settings import list_earlier_defaults
 from orbitsplit.units import SECOND_US

@@ -9,7 +9,7 @@ from tests.contacts.test_plan_passes import (  # noqa: F401
     write_plan,
 )
 
-from orbitsplit.experiment.preview.contacts import load_contacts, summarize_passes
+from orbitsplit.experiment.analysis.preview.contacts import load_contacts, summarize_passes
 from orbitsplit.units import SECOND_US
 
 

@@ -7,8 +7,8 @@ from collections import defaultdict
 from pathlib import Path
 
 from orbitsplit import load_run, load_scenario
-from orbitsplit.experiment.inputs import describe_inputs
-from orbitsplit.experiment.output_directory import initialize_run_directory
+from orbitsplit.experiment.job.inputs import describe_inputs
+from orbitsplit.experiment.job.output_directory import initialize_run_directory
 
 SCENARIO_PATH = Path(__file__).parents[1] / "scenarios" / "checkpoints.toml"
 WALL_TIME_KEYS = (

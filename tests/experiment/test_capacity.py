@@ -7,8 +7,8 @@ import msgspec
 import pytest
 
 from orbitsplit import InputError, plan_job, run_job, run_sweep, system_limits
-from orbitsplit.experiment import capacity
-from orbitsplit.experiment.capacity import (
+from orbitsplit.experiment.execution import capacity
+from orbitsplit.experiment.execution.capacity import (
     Resources,
     can_fit,
     check_memory,
@@ -17,7 +17,7 @@ from orbitsplit.experiment.capacity import (
     fit_process_count,
     limit_process_count,
 )
-from orbitsplit.experiment.executor import JobSize, Task
+from orbitsplit.experiment.execution.executor import JobSize, Task
 from orbitsplit.records import readers
 from orbitsplit.system_limits import Allowance, count_cores
 

@@ -1,6 +1,6 @@
 """A job is compared only with central jobs of its own data set."""
 
-from orbitsplit.experiment.central_reference import CentralReference
+from orbitsplit.experiment.sweep.central_reference import CentralReference
 
 
 def test_reference_needs_the_same_function_of_the_same_file():

@@ -6,8 +6,8 @@ from pathlib import Path
 import pytest
 
 from orbitsplit import Scenario
-from orbitsplit.experiment.inputs import describe_settings
-from orbitsplit.experiment.migration.settings import apply_kept_defaults
+from orbitsplit.experiment.job.inputs import describe_settings
+from orbitsplit.experiment.job.migration.settings import apply_kept_defaults
 from orbitsplit.records.earlier_settings import list_earlier_defaults
 
 

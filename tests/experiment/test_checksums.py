@@ -14,9 +14,9 @@ from tests.experiment.transfers import SETTINGS_NAMES
 
 from orbitsplit import load_run, run_job
 from orbitsplit.backends.host_files import LogFiles
-from orbitsplit.experiment.continuation.checkpoint_copy import pack_checkpoint
-from orbitsplit.experiment.continuation.received_records import find_result_defect
-from orbitsplit.experiment.saved_verdict import load_saved_verdict
+from orbitsplit.experiment.job.continuation.checkpoint_copy import pack_checkpoint
+from orbitsplit.experiment.job.continuation.received_records import find_result_defect
+from orbitsplit.experiment.job.saved_verdict import load_saved_verdict
 from orbitsplit.records.checksums import RecordChecker
 from orbitsplit.records.events import TrainingStopped
 from orbitsplit.records.log import LogWriter
@@ -168,7 +168,7 @@ def test_local_job_repeats_what_was_damaged(
 
 
 def test_worker_publishes_no_damaged_machine_record(tmp_path, monkeypatch):
-    tasks, worker = pytest.importorskip("orbitsplit.experiment.cluster.tasks"), Mock()
+    tasks, worker = pytest.importorskip("orbitsplit.experiment.sweep.cluster.tasks"), Mock()
     monkeypatch.setattr(tasks.distributed, "get_worker", lambda: worker)
     monkeypatch.setattr(tasks, "_callers", {"session": ("key", None)})
     record_machine(tmp_path, MachineIdentity("cpu", "build", "digest"))

@@ -7,12 +7,12 @@ from tests.experiment.test_received_records import resume_job
 from tests.experiment.transfers import send_checkpoint
 
 from orbitsplit import load_scenario
-from orbitsplit.experiment.continuation.checkpoint_copy import (
+from orbitsplit.experiment.job.continuation.checkpoint_copy import (
     pack_checkpoint,
     restore_checkpoint_copy,
 )
-from orbitsplit.experiment.inputs import describe_inputs
-from orbitsplit.experiment.output_directory import initialize_run_directory
+from orbitsplit.experiment.job.inputs import describe_inputs
+from orbitsplit.experiment.job.output_directory import initialize_run_directory
 from orbitsplit.records.machine import MachineIdentity, read_machine_record, record_machine
 
 

@@ -9,8 +9,8 @@ import pytest
 from tests.experiment.releases import resume_sweep, unpack_directory
 
 import orbitsplit
+from orbitsplit.experiment.analysis.report.sweep_jobs import load_jobs
 from orbitsplit.experiment.measures import compute_measures
-from orbitsplit.experiment.report.sweep_jobs import load_jobs
 from orbitsplit.protocol.training.batteries import Batteries
 from orbitsplit.protocol.training.effects import TrainingEffects
 from orbitsplit.records import events

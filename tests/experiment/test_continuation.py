@@ -9,7 +9,7 @@ from tests.experiment.releases import read_file_states, resume_run, resume_sweep
 
 from orbitsplit import InputError, load_run, verify_run, write_report
 from orbitsplit.backends.recovery import recover_versions
-from orbitsplit.experiment.continuation.backup import (
+from orbitsplit.experiment.job.continuation.backup import (
     commit_backup,
     create_backup,
     release_rewound_records,

@@ -13,8 +13,8 @@ from tests.experiment.interruptions import (
 from tests.experiment.releases import read_file_states, resume_run, resume_sweep, unpack_directory
 
 from orbitsplit import InputError, load_run, run_job
-from orbitsplit.experiment.continuation.damaged_manifests import repair_manifests
-from orbitsplit.experiment.output_directory import lock_directory
+from orbitsplit.experiment.job.continuation.damaged_manifests import repair_manifests
+from orbitsplit.experiment.job.output_directory import lock_directory
 from orbitsplit.records.log import encode_frame, read_rows
 
 

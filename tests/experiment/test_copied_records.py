@@ -14,8 +14,8 @@ from tests.experiment.transfers import send_checkpoint, send_increment
 
 from orbitsplit import InputError, load_run, verify_run, write_report
 from orbitsplit.backends.recovery import recover_versions
-from orbitsplit.experiment.continuation.checkpoint_copy import count_copied_versions
-from orbitsplit.experiment.output_directory import lock_directory
+from orbitsplit.experiment.job.continuation.checkpoint_copy import count_copied_versions
+from orbitsplit.experiment.job.output_directory import lock_directory
 from orbitsplit.records.layout import CHECKPOINT_COPY_SUFFIX
 
 

@@ -7,7 +7,7 @@ import pytest
 from benchmarks.campaigns.harness import PROGRAM, TINY_SCENARIO_PATH
 from tests.experiment.test_preview import preview_small_scenario
 
-from orbitsplit.experiment.preview.text import format_preview
+from orbitsplit.experiment.analysis.preview.text import format_preview
 
 END_S = 8000
 

@@ -20,7 +20,7 @@ from orbitsplit.backends.transport import Connection
 from orbitsplit.backends.workers.sizing import PoolSize
 from orbitsplit.data.datasets import load_dataset
 from orbitsplit.experiment.job.coordinator import execute_job
-from orbitsplit.experiment.output_directory import write_scenario
+from orbitsplit.experiment.job.output_directory import write_scenario
 from orbitsplit.records.sync_queue import SyncQueue
 
 scenario, directory, hosts_directory = load_scenario(sys.argv[1]), *map(Path, sys.argv[2:])

@@ -9,7 +9,7 @@ from tests.experiment.test_scheduler import ScriptedExecutor
 
 from orbitsplit import InputError, run_job, run_sweep
 from orbitsplit.errors import JobError
-from orbitsplit.experiment import job_reuse, launcher
+from orbitsplit.experiment.sweep import job_reuse, launcher
 from orbitsplit.records.ownership import list_entries
 
 USER_FILE_NAMES = (

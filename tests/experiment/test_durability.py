@@ -20,7 +20,7 @@ from pathlib import Path
 from orbitsplit import load_scenario
 from orbitsplit.experiment.job import durability
 from orbitsplit.experiment.job.coordinator import execute_job
-from orbitsplit.experiment.output_directory import write_scenario
+from orbitsplit.experiment.job.output_directory import write_scenario
 from orbitsplit.records.sync_queue import SyncQueue
 
 directory, synced_sizes, fsync, replace = Path(sys.argv[2]), {}, os.fsync, Path.replace

@@ -6,8 +6,8 @@ import pytest
 from tests.experiment.releases import OPTIONS, SCENARIO_PATH, resume_sweep
 
 from orbitsplit import InputError, load_scenario, plan_job, run_job
-from orbitsplit.experiment import capacity
-from orbitsplit.experiment.local_executor import LocalExecutor
+from orbitsplit.experiment.execution import capacity
+from orbitsplit.experiment.execution.local_executor import LocalExecutor
 from orbitsplit.scenario.conversion import MAX_RATE_KBIT_S
 from orbitsplit.system_limits import Allowance
 

@@ -4,7 +4,7 @@ import shutil
 
 from tests.experiment.releases import resume_run, resume_sweep
 
-from orbitsplit.experiment.saved_verdict import load_saved_verdict
+from orbitsplit.experiment.job.saved_verdict import load_saved_verdict
 from orbitsplit.verify import verify_path
 
 

@@ -12,8 +12,8 @@ from tests.experiment.interruptions import (
 )
 
 from orbitsplit import InputError, load_run, load_scenario, run_job, write_report
-from orbitsplit.experiment.inputs import describe_inputs
-from orbitsplit.experiment.output_directory import initialize_run_directory
+from orbitsplit.experiment.job.inputs import describe_inputs
+from orbitsplit.experiment.job.output_directory import initialize_run_directory
 from orbitsplit.records.events import StepSent, TermStarted
 
 FORK_VERSION = 3

@@ -41,7 +41,7 @@ def test_command_of_a_format_2_fork_can_be_repeated(tmp_path, monkeypatch):
     overrides, options = {"training.learning_rate": 0.01}, {"fork": source.path, "at_version": 2}
     with monkeypatch.context() as patch:  # Format 2 stored only these tables.
         tables = ("training", "strategy", "faults")
-        patch.setattr("orbitsplit.experiment.continuation.fork.FORKED_TABLES", tables)
+        patch.setattr("orbitsplit.experiment.job.continuation.fork.FORKED_TABLES", tables)
         fork = resume_run(tmp_path / "fork", overrides, **options)
     assert "round" not in fork.settings["before_fork"][0]
     assert resume_run(fork.path, overrides | {"stop.max_versions": 6}, **options).final_version == 6

@@ -7,8 +7,8 @@ from tests.experiment.releases import resume_run, unpack_directory
 from tests.experiment.transfers import send_increment
 
 from orbitsplit import load_run, verify_run
-from orbitsplit.experiment.continuation.checkpoint_copy import count_copied_versions
-from orbitsplit.experiment.migration import copied_checkpoint
+from orbitsplit.experiment.job.continuation import copied_checkpoint
+from orbitsplit.experiment.job.continuation.checkpoint_copy import count_copied_versions
 
 
 @pytest.mark.parametrize("format_version", [3, 4])

@@ -14,7 +14,7 @@ from tests.experiment.releases import (
 )
 
 from orbitsplit import InputError, run_job
-from orbitsplit.experiment import output_directory
+from orbitsplit.experiment.job import output_directory
 
 TWO_SEEDS = "[grid]\nseed = [1, 2]\n"
 

@@ -10,7 +10,7 @@ from tests.experiment.releases import SCENARIO_PATH, resume_run
 from tests.seeded.contact_plans import write_contact_plan
 
 from orbitsplit import InputError, evaluate_run, load_scenario
-from orbitsplit.experiment.migration.settings import apply_kept_defaults
+from orbitsplit.experiment.job.migration.settings import apply_kept_defaults
 from orbitsplit.records.earlier_settings import list_earlier_defaults
 from orbitsplit.records.files import hash_file
 from orbitsplit.simulation.world import build_world

@@ -55,7 +55,7 @@ def test_sweep_continues_after_its_refused_settings_are_removed(tmp_path, monkey
     path.write_text(f'base = "{SCENARIO_PATH}"\ngrid.seed = [1]')
     with monkeypatch.context() as patch:
         patch.setattr(exclusions, "_list_format_4_exclusions", lambda _: [])
-        patch.setattr("orbitsplit.experiment.sweep_record.FORMAT_VERSION", 3)
+        patch.setattr("orbitsplit.experiment.sweep.sweep_record.FORMAT_VERSION", 3)
         run_sweep(path, directory, overrides=STORED_OVERRIDES | {LIMIT_KEY: 1}, **OPTIONS)
     sweep = load_sweep(path, CURRENT_OVERRIDES | {LIMIT_KEY: 2})
     (job,) = run_sweep(sweep, directory, **OPTIONS).jobs

@@ -10,9 +10,9 @@ from tests.experiment.interruptions import assert_same_record, read_versions, ru
 
 from orbitsplit import InputError, load_scenario, plan_job, run_job, run_sweep
 from orbitsplit.backends.recovery import recover_versions
-from orbitsplit.experiment.inputs import describe_inputs
-from orbitsplit.experiment.output_directory import initialize_run_directory
-from orbitsplit.experiment.preview.text import format_preview
+from orbitsplit.experiment.analysis.preview.text import format_preview
+from orbitsplit.experiment.job.inputs import describe_inputs
+from orbitsplit.experiment.job.output_directory import initialize_run_directory
 from orbitsplit.records.events import (
     ContributionAcknowledged,
     FaultFired,

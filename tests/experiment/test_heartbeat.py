@@ -9,7 +9,7 @@ import pytest
 from tests.experiment.studies import TINY_SCENARIO
 
 import orbitsplit
-from orbitsplit.experiment import heartbeat
+from orbitsplit.experiment.sweep import heartbeat
 
 
 def test_launcher_on_another_host_is_live_until_its_heartbeat_expires(tmp_path, monkeypatch):

@@ -6,7 +6,7 @@ import os
 import pytest
 
 from orbitsplit import InputError, load_scenario, run_job, run_sweep
-from orbitsplit.experiment.inputs import describe_inputs, require_same_inputs
+from orbitsplit.experiment.job.inputs import describe_inputs, require_same_inputs
 from orbitsplit.user_code.imports import list_source_files
 
 

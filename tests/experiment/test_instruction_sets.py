@@ -10,7 +10,7 @@ import pytest
 from tests.experiment.studies import TINY_SCENARIO
 
 import orbitsplit
-from orbitsplit.experiment.local_executor import build_server_environment
+from orbitsplit.experiment.execution.local_executor import build_server_environment
 from orbitsplit.learning import kernels
 from orbitsplit.records.machine import (
     MachineIdentity,

@@ -8,9 +8,9 @@ from tests.experiment.studies import read_artifact_words
 
 import orbitsplit
 from orbitsplit.backends import watchdog
-from orbitsplit.experiment.local_executor import LocalExecutor
-from orbitsplit.experiment.scheduled_job import ScheduledJob
-from orbitsplit.experiment.scheduler import Scheduler
+from orbitsplit.experiment.execution.local_executor import LocalExecutor
+from orbitsplit.experiment.sweep.scheduled_job import ScheduledJob
+from orbitsplit.experiment.sweep.scheduler import Scheduler
 from orbitsplit.records.run import Run
 
 MODELS = """

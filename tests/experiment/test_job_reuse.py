@@ -7,8 +7,8 @@ import numpy as np
 import pytest
 
 from orbitsplit import InputError, load_run, load_scenario, run_sweep
-from orbitsplit.experiment.central_reference import CentralReference, compare_species
 from orbitsplit.experiment.measures import compute_measures
+from orbitsplit.experiment.sweep.central_reference import CentralReference, compare_species
 
 SCENARIO_PATH = Path(__file__).parents[1] / "scenarios/tiny.toml"
 SETTINGS = 'base = "tiny.toml"\ndata.path = "clips.npz"\nstop.max_versions = 2\n'

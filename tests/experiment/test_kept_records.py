@@ -13,9 +13,9 @@ from tests.experiment.interruptions import (
 )
 
 from orbitsplit import load_run, load_scenario, run_job
-from orbitsplit.experiment.continuation.decision import Continuation
-from orbitsplit.experiment.continuation.transaction import apply_continuation
-from orbitsplit.experiment.inputs import describe_inputs
+from orbitsplit.experiment.job.continuation.decision import Continuation
+from orbitsplit.experiment.job.continuation.transaction import apply_continuation
+from orbitsplit.experiment.job.inputs import describe_inputs
 
 TMPFS_PATH = Path("/dev/shm")
 

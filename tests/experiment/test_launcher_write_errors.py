@@ -10,8 +10,8 @@ from tests.experiment.releases import read_file_states, resume_run
 from tests.experiment.test_scheduler import run_scripted_job
 
 from orbitsplit import load_run
-from orbitsplit.experiment import output_directory
-from orbitsplit.experiment.executor import Task, TaskResult
+from orbitsplit.experiment.execution.executor import Task, TaskResult
+from orbitsplit.experiment.job import output_directory
 
 
 def raise_no_space(*arguments):
@@ -49,7 +49,7 @@ def test_job_fails_if_its_task_fails_after_the_summary(tmp_path):
 
 def test_full_disk_of_the_launcher_is_not_the_loss_of_a_worker(tmp_path, monkeypatch):
     pytest.importorskip("distributed")
-    from orbitsplit.experiment.cluster import remote_job, tasks
+    from orbitsplit.experiment.sweep.cluster import remote_job, tasks
 
     def run_job(worker, attempt_id, should_wait, *arguments):
         attempt.progress.files = {"status.json": b"{}"}
@@ -70,7 +70,7 @@ def test_full_disk_of_the_launcher_is_not_the_loss_of_a_worker(tmp_path, monkeyp
 
 def test_refusal_by_a_worker_leaves_the_checkpoints_copy(tmp_path):
     pytest.importorskip("distributed")
-    from orbitsplit.experiment.cluster import remote_job, tasks
+    from orbitsplit.experiment.sweep.cluster import remote_job, tasks
 
     (tmp_path / "checkpoints/copy").mkdir(parents=True)
     task = Task(

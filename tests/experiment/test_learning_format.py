@@ -15,10 +15,10 @@ from tests.experiment.releases import OPTIONS, resume_run, unpack_directory
 
 from orbitsplit import load_run, load_scenario, run_job, run_sweep
 from orbitsplit.cli.formatting import describe_outcome
+from orbitsplit.experiment.analysis.report.job_figures import save_job_figures
+from orbitsplit.experiment.analysis.report.targets import read_target
+from orbitsplit.experiment.job.saved_verdict import load_or_compute_verdict
 from orbitsplit.experiment.job.stop_rule import StopRule
-from orbitsplit.experiment.report.job_figures import save_job_figures
-from orbitsplit.experiment.report.targets import read_target
-from orbitsplit.experiment.saved_verdict import load_or_compute_verdict
 from orbitsplit.learning.metrics import Evaluation
 from orbitsplit.scenario.sections.control import Stop
 

@@ -4,7 +4,7 @@ import itertools
 
 from tests.experiment.test_job_matching import LIMIT_KEY, run_variants
 
-from orbitsplit.experiment.job_reuse import _match_jobs
+from orbitsplit.experiment.sweep.job_reuse import _match_jobs
 
 
 def test_stored_job_leaves_its_name_if_no_other_fits_a_low_limit(tmp_path):

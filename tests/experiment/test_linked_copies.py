@@ -8,7 +8,7 @@ from tests.experiment.interruptions import run_until_killed
 from tests.experiment.releases import read_file_states, resume_run, unpack_directory
 from tests.experiment.test_received_records import resume_job
 
-from orbitsplit.experiment.output_directory import is_locked, lock_directory
+from orbitsplit.experiment.job.output_directory import is_locked, lock_directory
 
 
 def create_linked_copy(directory):

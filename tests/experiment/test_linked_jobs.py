@@ -4,7 +4,7 @@ import pytest
 from tests.experiment.releases import resume_run, resume_sweep, unpack_directory
 
 from orbitsplit import InputError, load_run
-from orbitsplit.experiment.output_directory import lock_directory
+from orbitsplit.experiment.job.output_directory import lock_directory
 
 
 def link_jobs(directory):

@@ -10,9 +10,9 @@ import pytest
 from tests.experiment.interruptions import run_until_killed
 
 from orbitsplit import load_run, verify_run
-from orbitsplit.experiment.continuation.backup import create_backup, restore_backup
-from orbitsplit.experiment.output_directory import remove_report, remove_temporary_files
-from orbitsplit.experiment.report import charts, job_figures, write_report
+from orbitsplit.experiment.analysis.report import charts, job_figures, write_report
+from orbitsplit.experiment.job.continuation.backup import create_backup, restore_backup
+from orbitsplit.experiment.job.output_directory import remove_report, remove_temporary_files
 from orbitsplit.records import run as run_module
 from orbitsplit.records.export import write_history
 from orbitsplit.verify import checker

@@ -7,8 +7,8 @@ import psutil
 import pytest
 
 from orbitsplit import load_scenario
-from orbitsplit.experiment import live_verification
-from orbitsplit.experiment.live_verification import can_be_long, follow_job
+from orbitsplit.experiment.job import live_verification
+from orbitsplit.experiment.job.live_verification import can_be_long, follow_job
 from orbitsplit.verify.follower import Follower
 
 

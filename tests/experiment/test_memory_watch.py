@@ -11,10 +11,10 @@ import pytest
 from tests.experiment.studies import TINY_SCENARIO
 
 from orbitsplit import InputError, run_job, run_sweep
-from orbitsplit.experiment import capacity, memory_watch
-from orbitsplit.experiment.capacity import Resources
-from orbitsplit.experiment.executor import Task
-from orbitsplit.experiment.local_executor import LocalExecutor
+from orbitsplit.experiment.execution import capacity, memory_watch
+from orbitsplit.experiment.execution.capacity import Resources
+from orbitsplit.experiment.execution.executor import Task
+from orbitsplit.experiment.execution.local_executor import LocalExecutor
 from orbitsplit.records.run import Run
 from orbitsplit.system_limits import Allowance
 
@@ -25,7 +25,7 @@ import sys
 if "orbitsplit.experiment.fork_server" in sys.orig_argv:
     import json, os
     from pathlib import Path
-    from orbitsplit.experiment import memory_watch
+    from orbitsplit.experiment.execution import memory_watch
     from orbitsplit.system_limits import Allowance
 
     def read_allowance():
@@ -150,8 +150,8 @@ def test_nothing_more_starts_near_the_limit(monkeypatch, tmp_path):
 
 SHORTAGE_SOURCE = """
 import mmap, os, sys
-from orbitsplit.experiment import memory_watch
-from orbitsplit.experiment.capacity import Resources
+from orbitsplit.experiment.execution import memory_watch
+from orbitsplit.experiment.execution.capacity import Resources
 from orbitsplit.system_limits import Allowance
 
 with open(sys.argv[1], "w+b") as file:

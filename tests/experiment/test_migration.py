@@ -30,10 +30,10 @@ from orbitsplit import (
 )
 from orbitsplit.backends.node_disk import NodeDisk
 from orbitsplit.backends.recovery import list_satellite_disks, recover_versions
-from orbitsplit.experiment.central_reference import CentralReference
-from orbitsplit.experiment.migration.disks import convert_disks
-from orbitsplit.experiment.migration.settings import apply_kept_defaults, read_kept_defaults
-from orbitsplit.experiment.report.sweep_jobs import group_jobs, load_jobs
+from orbitsplit.experiment.analysis.report.sweep_jobs import group_jobs, load_jobs
+from orbitsplit.experiment.job.migration.disks import convert_disks
+from orbitsplit.experiment.job.migration.settings import apply_kept_defaults, read_kept_defaults
+from orbitsplit.experiment.sweep.central_reference import CentralReference
 from orbitsplit.learning.merge.sentinels import LargeBuffer
 from orbitsplit.protocol.access.contribution import read_contribution
 from orbitsplit.protocol.consensus.record import decode_manifest, decode_outcomes

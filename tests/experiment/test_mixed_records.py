@@ -20,8 +20,8 @@ from orbitsplit import InputError, load_run, run_job
 from orbitsplit.backends.node_disk import NodeDisk
 from orbitsplit.backends.recovery import list_satellite_disks
 from orbitsplit.errors import JobError
-from orbitsplit.experiment.continuation.replay import prepare_resume
 from orbitsplit.experiment.job.checkpoint_store import CheckpointStore
+from orbitsplit.experiment.job.continuation.replay import prepare_resume
 from orbitsplit.experiment.job.durability import LogSyncer
 from orbitsplit.protocol.consensus.record import encode, prefix_digest
 from orbitsplit.protocol.stored import format_blob_key

@@ -5,8 +5,8 @@ import tracemalloc
 from tests.experiment.studies import TINY_SCENARIO
 
 from orbitsplit import load_scenario
-from orbitsplit.experiment.capacity import Resources, estimate_job_resources
-from orbitsplit.experiment.preview.costs import measure_job_size
+from orbitsplit.experiment.analysis.preview.costs import measure_job_size
+from orbitsplit.experiment.execution.capacity import Resources, estimate_job_resources
 from orbitsplit.simulation.world import build_world
 from orbitsplit.units import SECOND_US
 

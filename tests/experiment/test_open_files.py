@@ -7,8 +7,8 @@ import pytest
 from tests.experiment.studies import write_files
 
 from orbitsplit import InputError
-from orbitsplit.experiment import output_directory
-from orbitsplit.experiment.continuation import backup
+from orbitsplit.experiment.job import output_directory
+from orbitsplit.experiment.job.continuation import backup
 
 
 def test_open_log_does_not_fail_the_end_of_a_replay(tmp_path, monkeypatch):

@@ -4,8 +4,8 @@ import pytest
 from tests.experiment.releases import resume_sweep
 
 from orbitsplit import InputError
-from orbitsplit.experiment import sweep
-from orbitsplit.experiment.sweep_checks import SweepChecks
+from orbitsplit.experiment.sweep import command as sweep
+from orbitsplit.experiment.sweep.sweep_checks import SweepChecks
 
 
 @pytest.mark.parametrize("is_local", [True, False])

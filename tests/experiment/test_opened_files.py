@@ -20,12 +20,12 @@ from tests.experiment.studies import (
 )
 
 from orbitsplit import InputError, load_run, load_scenario, run_sweep
-from orbitsplit.experiment.capacity import measure_machine
-from orbitsplit.experiment.executor import Task
-from orbitsplit.experiment.inputs import describe_inputs
-from orbitsplit.experiment.local_executor import LocalExecutor
-from orbitsplit.experiment.output_directory import initialize_run_directory
-from orbitsplit.experiment.task_runner import run_tasks
+from orbitsplit.experiment.execution.capacity import measure_machine
+from orbitsplit.experiment.execution.executor import Task
+from orbitsplit.experiment.execution.local_executor import LocalExecutor
+from orbitsplit.experiment.execution.task_runner import run_tasks
+from orbitsplit.experiment.job.inputs import describe_inputs
+from orbitsplit.experiment.job.output_directory import initialize_run_directory
 from orbitsplit.verify import verify_run
 
 EXTENSION = {"resume": True, "overrides": {"stop.max_versions": 3}}

@@ -15,9 +15,9 @@ from orbitsplit import load_run, load_scenario
 from orbitsplit.backends.discarded_versions import delete_discarded_versions
 from orbitsplit.backends.node_disk import NodeDisk
 from orbitsplit.backends.recovery import recover_versions
-from orbitsplit.experiment.continuation.decision import Continuation
-from orbitsplit.experiment.continuation.transaction import apply_continuation
-from orbitsplit.experiment.inputs import describe_inputs
+from orbitsplit.experiment.job.continuation.decision import Continuation
+from orbitsplit.experiment.job.continuation.transaction import apply_continuation
+from orbitsplit.experiment.job.inputs import describe_inputs
 from orbitsplit.protocol.consensus.record import RECORD_KEY, encode, prefix_digest
 from orbitsplit.protocol.stored import format_version_key, read_archived_info, read_record
 from orbitsplit.records.disk_reader import open_disk

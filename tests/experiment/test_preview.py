@@ -2,8 +2,8 @@ import json
 
 import pytest
 
-from orbitsplit.experiment.preview.job import preview_scenario
-from orbitsplit.experiment.preview.text import format_preview
+from orbitsplit.experiment.analysis.preview.job import preview_scenario
+from orbitsplit.experiment.analysis.preview.text import format_preview
 from orbitsplit.scenario import apply_overrides, load_scenario
 
 SMALL_SETTINGS = {

@@ -25,13 +25,13 @@ from tests.experiment.transfers import (
 from orbitsplit import InputError, load_run, run_job, verify_run
 from orbitsplit.backends.recovery import recover_versions
 from orbitsplit.errors import JobError, RestartError
-from orbitsplit.experiment.continuation import installation
-from orbitsplit.experiment.continuation.backup import create_backup
-from orbitsplit.experiment.continuation.checkpoint_copy import (
+from orbitsplit.experiment.job.continuation import installation
+from orbitsplit.experiment.job.continuation.backup import create_backup
+from orbitsplit.experiment.job.continuation.checkpoint_copy import (
     restore_checkpoint_copy,
     unpack_readable_copy,
 )
-from orbitsplit.experiment.continuation.rewind import request_extension
+from orbitsplit.experiment.job.continuation.rewind import request_extension
 from orbitsplit.experiment.job.durability import LogSyncer
 from orbitsplit.records.checksums import write_record
 

@@ -18,22 +18,22 @@ from tests.experiment.transfers import LocalSource, create_launcher_directory
 
 from orbitsplit import load_run, run_job
 from orbitsplit.errors import RestartError
-from orbitsplit.experiment.cluster import file_pieces, record_copy
-from orbitsplit.experiment.cluster.range_digests import RangeDigests
-from orbitsplit.experiment.cluster.record_copy import RecordCopy
-from orbitsplit.experiment.cluster.remote_job import Attempt, RemoteJob
-from orbitsplit.experiment.cluster.tasks import JobRequest
-from orbitsplit.experiment.cluster.transfers import _list_copied_files
-from orbitsplit.experiment.continuation.checkpoint_copy import (
+from orbitsplit.experiment.execution.executor import Task, TaskResult
+from orbitsplit.experiment.job import checkpoint_retention
+from orbitsplit.experiment.job.continuation.checkpoint_copy import (
     count_copied_versions,
     link_checkpoint,
     read_saved_state,
     restore_checkpoint_copy,
 )
-from orbitsplit.experiment.executor import Task, TaskResult
-from orbitsplit.experiment.job import checkpoint_retention
-from orbitsplit.experiment.remote_result import install_result
-from orbitsplit.experiment.saved_verdict import save_verdict
+from orbitsplit.experiment.job.saved_verdict import save_verdict
+from orbitsplit.experiment.sweep.cluster import file_pieces, record_copy
+from orbitsplit.experiment.sweep.cluster.range_digests import RangeDigests
+from orbitsplit.experiment.sweep.cluster.record_copy import RecordCopy
+from orbitsplit.experiment.sweep.cluster.remote_job import Attempt, RemoteJob
+from orbitsplit.experiment.sweep.cluster.tasks import JobRequest
+from orbitsplit.experiment.sweep.cluster.transfers import _list_copied_files
+from orbitsplit.experiment.sweep.remote_result import install_result
 from orbitsplit.records import files, layout
 from orbitsplit.records.checksums import RecordChecker
 

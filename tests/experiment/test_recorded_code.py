@@ -24,7 +24,7 @@ from tests.experiment.studies import (
 
 from orbitsplit import evaluate_run, load_run, load_scenario
 from orbitsplit.backends.isolation import build_isolated_world, runs_user_code
-from orbitsplit.experiment.saved_verdict import load_saved_verdict, save_verdict
+from orbitsplit.experiment.job.saved_verdict import load_saved_verdict, save_verdict
 from orbitsplit.records.files import hash_file
 from orbitsplit.verify import verify_run
 

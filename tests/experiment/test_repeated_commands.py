@@ -7,9 +7,9 @@ from tests.experiment.releases import SCENARIO_PATH, resume_run, resume_sweep, u
 from tests.experiment.test_scheduler import ScriptedExecutor
 
 from orbitsplit import InputError, JobError, load_run, load_scenario
-from orbitsplit.experiment.output_directory import initialize_run_directory
-from orbitsplit.experiment.scheduled_job import ScheduledJob
-from orbitsplit.experiment.scheduler import Scheduler
+from orbitsplit.experiment.job.output_directory import initialize_run_directory
+from orbitsplit.experiment.sweep.scheduled_job import ScheduledJob
+from orbitsplit.experiment.sweep.scheduler import Scheduler
 from orbitsplit.records.layout import INPUTS_FILE, LOCK_FILE, SCENARIO_FILE
 
 

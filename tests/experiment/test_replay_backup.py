@@ -8,13 +8,16 @@ from tests.experiment.releases import resume_run
 from tests.experiment.test_sweep_checks import limit_free_space
 
 from orbitsplit import InputError, load_scenario, verify_run
-from orbitsplit.experiment.capacity import count_stored_bytes, measure_machine
-from orbitsplit.experiment.continuation.backup import create_backup
-from orbitsplit.experiment.executor import Task
-from orbitsplit.experiment.job_limits import check_job_disk, fit_job
-from orbitsplit.experiment.preview.costs import measure_job_size
-from orbitsplit.experiment.preview.disk_space import estimate_disk_bytes
-from orbitsplit.experiment.preview.forecast import forecast_certain_workload, forecast_workload
+from orbitsplit.experiment.analysis.preview.costs import measure_job_size
+from orbitsplit.experiment.analysis.preview.disk_space import estimate_disk_bytes
+from orbitsplit.experiment.analysis.preview.forecast import (
+    forecast_certain_workload,
+    forecast_workload,
+)
+from orbitsplit.experiment.analysis.preview.job_limits import check_job_disk, fit_job
+from orbitsplit.experiment.execution.capacity import count_stored_bytes, measure_machine
+from orbitsplit.experiment.execution.executor import Task
+from orbitsplit.experiment.job.continuation.backup import create_backup
 from orbitsplit.simulation.world import build_world
 
 

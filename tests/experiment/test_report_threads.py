@@ -4,7 +4,7 @@ import threading
 
 import matplotlib
 
-from orbitsplit.experiment.report.charts import use_report_style
+from orbitsplit.experiment.analysis.report.charts import use_report_style
 
 
 def test_overlapping_reports_restore_the_settings():

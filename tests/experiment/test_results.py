@@ -10,10 +10,10 @@ import pytest
 
 import orbitsplit
 from orbitsplit.cli.formatting import describe_outcome, format_duration
+from orbitsplit.experiment.analysis.report.event_tables import build_event_tables
+from orbitsplit.experiment.analysis.report.sweep_jobs import load_jobs
+from orbitsplit.experiment.analysis.report.timeline_entries import list_timeline_entries
 from orbitsplit.experiment.measures import compute_measures
-from orbitsplit.experiment.report.event_tables import build_event_tables
-from orbitsplit.experiment.report.sweep_jobs import load_jobs
-from orbitsplit.experiment.report.timeline_entries import list_timeline_entries
 from orbitsplit.records import events
 
 # relay-0 trains for longer than a round, so the drain commits work that was under way.

@@ -6,13 +6,13 @@ from pathlib import Path
 import pytest
 
 from orbitsplit import InputError, load_scenario
-from orbitsplit.experiment.executor import TaskResult
-from orbitsplit.experiment.inputs import describe_inputs, require_same_inputs
-from orbitsplit.experiment.result_table import format_row
-from orbitsplit.experiment.retries import MAX_MACHINE_ATTEMPT_COUNT
-from orbitsplit.experiment.scheduled_job import ScheduledJob
-from orbitsplit.experiment.scheduler import Scheduler
-from orbitsplit.experiment.task_runner import MAX_ATTEMPT_COUNT
+from orbitsplit.experiment.execution.executor import TaskResult
+from orbitsplit.experiment.execution.task_runner import MAX_ATTEMPT_COUNT
+from orbitsplit.experiment.job.inputs import describe_inputs, require_same_inputs
+from orbitsplit.experiment.sweep.result_table import format_row
+from orbitsplit.experiment.sweep.retries import MAX_MACHINE_ATTEMPT_COUNT
+from orbitsplit.experiment.sweep.scheduled_job import ScheduledJob
+from orbitsplit.experiment.sweep.scheduler import Scheduler
 from orbitsplit.records.machine import Platform
 
 

@@ -9,7 +9,7 @@ import tomli_w
 from orbitsplit import plan_job, run_job, run_sweep
 from orbitsplit.cli.formatting import describe_outcome
 from orbitsplit.errors import InputError
-from orbitsplit.experiment.migration.settings import apply_kept_defaults
+from orbitsplit.experiment.job.migration.settings import apply_kept_defaults
 from orbitsplit.records.earlier_settings import list_earlier_defaults
 from orbitsplit.scenario import format_scenario, load_scenario
 from orbitsplit.verify import verify_run

@@ -6,9 +6,9 @@ import pytest
 from tests.experiment.interruptions import assert_same_record, read_versions, run_until_killed
 
 from orbitsplit import load_scenario, plan_job, run_job, run_sweep
-from orbitsplit.experiment.inputs import describe_inputs
-from orbitsplit.experiment.output_directory import initialize_run_directory
-from orbitsplit.experiment.preview.text import format_preview
+from orbitsplit.experiment.analysis.preview.text import format_preview
+from orbitsplit.experiment.job.inputs import describe_inputs
+from orbitsplit.experiment.job.output_directory import initialize_run_directory
 from orbitsplit.records.events import ContributionAcknowledged, TermStarted
 
 SCENARIO_PATH = Path(__file__).parents[1] / "scenarios" / "split.toml"

@@ -23,7 +23,7 @@ from orbitsplit.backends.workers.sizing import PoolSize
 from orbitsplit.data.datasets import load_dataset
 from orbitsplit.errors import HostsLostError
 from orbitsplit.experiment.job.coordinator import execute_job
-from orbitsplit.experiment.output_directory import initialize_run_directory
+from orbitsplit.experiment.job.output_directory import initialize_run_directory
 from orbitsplit.records.run import Run
 from orbitsplit.simulation.drivers import Driver
 

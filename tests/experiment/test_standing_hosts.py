@@ -26,9 +26,9 @@ import orbitsplit
 from orbitsplit.backends.assignment import Assignment, AssignmentReader, write_assignment
 from orbitsplit.backends.host_process import JOBS_PER_COLLECTION
 from orbitsplit.backends.job_directories import has_open_host
-from orbitsplit.experiment.executor import JobSize, Task
-from orbitsplit.experiment.local_executor import LocalExecutor
-from orbitsplit.experiment.output_directory import initialize_run_directory, write_scenario
+from orbitsplit.experiment.execution.executor import JobSize, Task
+from orbitsplit.experiment.execution.local_executor import LocalExecutor
+from orbitsplit.experiment.job.output_directory import initialize_run_directory, write_scenario
 from orbitsplit.orbits.constellation import build_orbits
 from orbitsplit.records.run import Run
 from orbitsplit.simulation.placement import place_nodes

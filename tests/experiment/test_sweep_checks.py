@@ -8,11 +8,11 @@ import pytest
 from tests.experiment.releases import resume_sweep
 
 from orbitsplit import InputError, run_sweep
-from orbitsplit.experiment import sweep_checks
-from orbitsplit.experiment.executor import DiskSize
-from orbitsplit.experiment.local_executor import LocalExecutor
-from orbitsplit.experiment.scheduler import Scheduler
-from orbitsplit.experiment.sweep_checks import SweepChecks
+from orbitsplit.experiment.execution.executor import DiskSize
+from orbitsplit.experiment.execution.local_executor import LocalExecutor
+from orbitsplit.experiment.sweep import sweep_checks
+from orbitsplit.experiment.sweep.scheduler import Scheduler
+from orbitsplit.experiment.sweep.sweep_checks import SweepChecks
 
 CENTRAL_JOBS = 'training.scheme = "central"\nmodel.hidden_units = [2048]\n[grid]\nseed = [1, 2]\n'
 

@@ -4,22 +4,22 @@ import pytest
 from msgspec.structs import replace
 
 from orbitsplit import load_scenario
-from orbitsplit.experiment.capacity import (
+from orbitsplit.experiment.analysis.preview.costs import measure_job_size
+from orbitsplit.experiment.analysis.preview.sweep import estimate_concurrent_costs
+from orbitsplit.experiment.execution.capacity import (
     Resources,
     estimate_concurrency,
     estimate_job_resources,
     estimate_sweep_bytes,
 )
-from orbitsplit.experiment.executor import JobSize
-from orbitsplit.experiment.memory_estimate import (
+from orbitsplit.experiment.execution.executor import JobSize
+from orbitsplit.experiment.execution.memory_estimate import (
     COMMAND_BYTE_COUNT,
     STANDING_HOST_BYTE_COUNT,
     TASK_BYTE_COUNT,
     estimate_state_bytes,
     estimate_verification_bytes,
 )
-from orbitsplit.experiment.preview.costs import measure_job_size
-from orbitsplit.experiment.preview.sweep import estimate_concurrent_costs
 from orbitsplit.simulation.world import build_world
 
 LAB = JobSize(80, 200, 216_000, 312, activation_byte_count=16_384, step_clip_count=80)

@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 import orbitsplit
-from orbitsplit.experiment.report.sweep_jobs import load_jobs
+from orbitsplit.experiment.analysis.report.sweep_jobs import load_jobs
 
 TINY_SCENARIO = Path(__file__).parents[1] / "scenarios/tiny.toml"
 OPTIONS = {"process_limit": 1, "report": False, "verify": False}
@@ -61,7 +61,7 @@ def test_job_that_awaits_new_settings_is_pending(tmp_path, monkeypatch, override
     path, directory = write_sweep(tmp_path, "grid.seed = [1]"), tmp_path / "output"
     orbitsplit.run_sweep(path, directory, **OPTIONS)
     with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
-        patch.setattr("orbitsplit.experiment.scheduler.Scheduler.run_jobs", interrupt_jobs)
+        patch.setattr("orbitsplit.experiment.sweep.scheduler.Scheduler.run_jobs", interrupt_jobs)
         orbitsplit.run_sweep(path, directory, overrides=[override], **OPTIONS)
     assert list_states() == ["interrupted", "pending", "pending"]
     orbitsplit.run_sweep(path, directory, overrides=[override], **OPTIONS)

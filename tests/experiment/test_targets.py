@@ -15,7 +15,7 @@ from orbitsplit.data.holdings import Holdings
 from orbitsplit.data.partition import build_partition
 from orbitsplit.data.skew import summarize_skew
 from orbitsplit.data.targets import check_target
-from orbitsplit.experiment.report import write_report
+from orbitsplit.experiment.analysis.report import write_report
 from orbitsplit.fleet.relays import build_relays
 from orbitsplit.fleet.sensors import build_sensors
 from orbitsplit.learning.metrics import (

@@ -4,7 +4,7 @@ import threading
 import pytest
 
 from orbitsplit.errors import InputError
-from orbitsplit.experiment.tensorboard import open_metric_writer
+from orbitsplit.experiment.job.tensorboard import open_metric_writer
 
 
 def load_scalars(directory):

@@ -24,19 +24,19 @@ from tests.experiment.test_estimate_limits import count_file_bytes
 from orbitsplit import InputError, load_scenario, plan_job, run_job
 from orbitsplit.data import clip_array, datasets
 from orbitsplit.data.datasets import load_dataset
-from orbitsplit.experiment import capacity
-from orbitsplit.experiment.capacity import (
+from orbitsplit.experiment.analysis.preview.costs import estimate_costs, measure_job_size
+from orbitsplit.experiment.analysis.preview.forecast import forecast_job
+from orbitsplit.experiment.execution import capacity
+from orbitsplit.experiment.execution.capacity import (
     USABLE_MEMORY_FRACTION,
     Resources,
     can_fit_jobs,
     count_stored_bytes,
     estimate_sweep_bytes,
 )
-from orbitsplit.experiment.executor import JobSize, Task
-from orbitsplit.experiment.output_directory import write_scenario
-from orbitsplit.experiment.preview.costs import estimate_costs, measure_job_size
-from orbitsplit.experiment.preview.forecast import forecast_job
-from orbitsplit.experiment.size_prediction import predict_job_size
+from orbitsplit.experiment.execution.executor import JobSize, Task
+from orbitsplit.experiment.execution.size_prediction import predict_job_size
+from orbitsplit.experiment.job.output_directory import write_scenario
 from orbitsplit.experiment.tasks import preload_inputs
 from orbitsplit.simulation.world import build_world
 from orbitsplit.system_limits import Allowance
@@ -66,7 +66,7 @@ FAST_LINKS = {
 RSS_PROGRAM = """
 import json, pickle, resource, sys
 from orbitsplit import InputError, run_job
-from orbitsplit.experiment import capacity
+from orbitsplit.experiment.execution import capacity
 from orbitsplit.system_limits import Allowance
 
 path, directory, overrides, limit = pickle.load(sys.stdin.buffer)

@@ -6,12 +6,11 @@ import pytest
 
 from orbitsplit import load_scenario, run_job
 from orbitsplit.errors import InputError
-from orbitsplit.experiment import job_limits
-from orbitsplit.experiment.capacity import Resources
-from orbitsplit.experiment.executor import Task
-from orbitsplit.experiment.preview import forecast
-from orbitsplit.experiment.preview.costs import measure_job_size
-from orbitsplit.experiment.preview.job import preview_scenario
+from orbitsplit.experiment.analysis.preview import forecast, job_limits
+from orbitsplit.experiment.analysis.preview.costs import measure_job_size
+from orbitsplit.experiment.analysis.preview.job import preview_scenario
+from orbitsplit.experiment.execution.capacity import Resources
+from orbitsplit.experiment.execution.executor import Task
 from orbitsplit.simulation.world import build_world
 
 TINY_SCENARIO_PATH = Path(__file__).parents[1] / "scenarios/tiny.toml"

@@ -5,7 +5,7 @@ from tests.experiment.interruptions import SCENARIO_PATH
 from tests.experiment.releases import read_file_states
 
 from orbitsplit import run_job, run_sweep
-from orbitsplit.experiment.scheduler import Scheduler
+from orbitsplit.experiment.sweep.scheduler import Scheduler
 
 SWEEP = f"""
 base = "{SCENARIO_PATH}"

@@ -9,8 +9,8 @@ from tests.experiment.releases import SCENARIO_PATH, resume_run, unpack_director
 
 from orbitsplit import load_scenario, verify_run
 from orbitsplit.errors import JobError
-from orbitsplit.experiment.inputs import describe_inputs
-from orbitsplit.experiment.output_directory import initialize_run_directory
+from orbitsplit.experiment.job.inputs import describe_inputs
+from orbitsplit.experiment.job.output_directory import initialize_run_directory
 
 # The code in the third argument injects an error.
 FAILING_JOB = """

@@ -6,9 +6,8 @@ import pytest
 
 from orbitsplit import load_run, load_scenario, plan_job, run_job
 from orbitsplit.errors import InfeasibleError, InputError
-from orbitsplit.experiment import job_limits
-from orbitsplit.experiment.preview import forecast
-from orbitsplit.experiment.preview.job import preview_scenario
+from orbitsplit.experiment.analysis.preview import forecast, job_limits
+from orbitsplit.experiment.analysis.preview.job import preview_scenario
 from orbitsplit.records import events
 from orbitsplit.scenario import Scenario
 from orbitsplit.simulation.world import build_world

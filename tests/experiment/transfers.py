@@ -6,13 +6,13 @@ from collections import Counter
 
 import msgspec
 
-from orbitsplit.experiment.cluster import attempt_files
-from orbitsplit.experiment.cluster.attempt_store import RECORD_FILE, AttemptRecord
-from orbitsplit.experiment.cluster.file_pieces import decode_contents
-from orbitsplit.experiment.cluster.job_key import JobKey
-from orbitsplit.experiment.cluster.record_copy import RecordCopy
-from orbitsplit.experiment.continuation.checkpoint_copy import CheckpointCopy
-from orbitsplit.experiment.remote_result import install_result
+from orbitsplit.experiment.job.continuation.checkpoint_copy import CheckpointCopy
+from orbitsplit.experiment.sweep.cluster import attempt_files
+from orbitsplit.experiment.sweep.cluster.attempt_store import RECORD_FILE, AttemptRecord
+from orbitsplit.experiment.sweep.cluster.file_pieces import decode_contents
+from orbitsplit.experiment.sweep.cluster.job_key import JobKey
+from orbitsplit.experiment.sweep.cluster.record_copy import RecordCopy
+from orbitsplit.experiment.sweep.remote_result import install_result
 
 SETTINGS_NAMES = ("inputs.json", "scenario.toml", ".orbitsplit-lock")
 BATCH_LENGTH = 8

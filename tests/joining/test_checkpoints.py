@@ -9,9 +9,9 @@ import pytest
 from tests.experiment.interruptions import SCENARIO_PATH, assert_same_record, run_until_killed
 
 from orbitsplit import load_run, run_job
-from orbitsplit.experiment.continuation.checkpoint_copy import restore_checkpoint_copy
-from orbitsplit.experiment.joining.checkpoints import CheckpointPublisher, copy_checkpoint
-from orbitsplit.experiment.output_directory import copy_settings
+from orbitsplit.experiment.job.continuation.checkpoint_copy import restore_checkpoint_copy
+from orbitsplit.experiment.job.output_directory import copy_settings
+from orbitsplit.experiment.sweep.joining.checkpoints import CheckpointPublisher, copy_checkpoint
 
 SETTINGS = ["stop.max_versions=8"]
 

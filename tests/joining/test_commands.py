@@ -16,8 +16,8 @@ from tests.joining.conftest import read_digests
 
 from orbitsplit import InputError, load_run, read_status, verify_run
 from orbitsplit.cli.formatting import format_status
-from orbitsplit.experiment.joining import checks, generation
-from orbitsplit.experiment.scheduler import Scheduler
+from orbitsplit.experiment.sweep.joining import checks, generation
+from orbitsplit.experiment.sweep.scheduler import Scheduler
 from orbitsplit.records.machine import Platform
 
 FREQUENT_CHECKPOINTS = "runtime.checkpoint_interval_s = 0.1\n"

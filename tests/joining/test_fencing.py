@@ -11,11 +11,11 @@ from tests.joining.test_restarts import SHORT_LEASE, fail_once
 
 from orbitsplit import InputError, read_status, run_job
 from orbitsplit.errors import StorageUnavailableError
-from orbitsplit.experiment.joining import command, commands
-from orbitsplit.experiment.joining.final_report import publish_final_report
-from orbitsplit.experiment.joining.journal import Joined, Journal, Left, Published, Released
-from orbitsplit.experiment.joining.membership import Membership
-from orbitsplit.experiment.joining.status import JoinedStatus
+from orbitsplit.experiment.sweep.joining import command, commands
+from orbitsplit.experiment.sweep.joining.final_report import publish_final_report
+from orbitsplit.experiment.sweep.joining.journal import Joined, Journal, Left, Published, Released
+from orbitsplit.experiment.sweep.joining.membership import Membership
+from orbitsplit.experiment.sweep.joining.status import JoinedStatus
 
 
 def extend_job(study, **options):

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from orbitsplit import InputError
-from orbitsplit.experiment.joining.journal import (
+from orbitsplit.experiment.sweep.joining.journal import (
     Claimed,
     Joined,
     Journal,

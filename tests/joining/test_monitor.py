@@ -5,9 +5,9 @@ from types import SimpleNamespace
 
 import pytest
 
-from orbitsplit.experiment.joining import commands
-from orbitsplit.experiment.joining.commands import CommandMonitor
-from orbitsplit.experiment.joining.journal import Joined, Journal
+from orbitsplit.experiment.sweep.joining import commands
+from orbitsplit.experiment.sweep.joining.commands import CommandMonitor
+from orbitsplit.experiment.sweep.joining.journal import Joined, Journal
 
 TIMEOUT_S = 60
 

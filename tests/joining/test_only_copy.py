@@ -26,7 +26,7 @@ from tests.joining.test_commands import FREQUENT_CHECKPOINTS, wait_for_version
 from tests.joining.test_restarts import SHORT_LEASE
 
 from orbitsplit import InputError, load_run
-from orbitsplit.experiment.joining import checkpoints, held_job, results, scheduler
+from orbitsplit.experiment.sweep.joining import checkpoints, held_job, results, scheduler
 from orbitsplit.records.checksums import RecordChecker
 
 UNPRIVILEGED = "exec setpriv --bounding-set=-dac_override" if os.geteuid() == 0 else "exec"

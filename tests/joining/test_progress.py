@@ -3,10 +3,10 @@
 import shutil
 
 from orbitsplit import read_status
-from orbitsplit.experiment.joining.journal import Journal
-from orbitsplit.experiment.joining.progress import ProgressCopier
-from orbitsplit.experiment.joining.results import RESULT_NAME, get_epoch_directory
-from orbitsplit.experiment.joining.status import JoinedStatus
+from orbitsplit.experiment.sweep.joining.journal import Journal
+from orbitsplit.experiment.sweep.joining.progress import ProgressCopier
+from orbitsplit.experiment.sweep.joining.results import RESULT_NAME, get_epoch_directory
+from orbitsplit.experiment.sweep.joining.status import JoinedStatus
 
 
 def test_copy_follows_appends_and_replacements_until_the_job_or_the_command_ends(tmp_path):

@@ -11,8 +11,8 @@ import pytest
 
 from orbitsplit import InputError, load_run
 from orbitsplit.errors import StorageUnavailableError
-from orbitsplit.experiment.joining.checks import JoinedChecks
-from orbitsplit.experiment.joining.outages import OutageMonitor
+from orbitsplit.experiment.sweep.joining.checks import JoinedChecks
+from orbitsplit.experiment.sweep.joining.outages import OutageMonitor
 from orbitsplit.scenario.sections.control import Runtime
 
 SHORT_LEASE = "runtime.lease_timeout_s = 1\n"
@@ -136,6 +136,6 @@ def test_job_that_is_hidden_during_its_inspection_is_not_refused(study, monkeypa
     study.run_sweep()
     study.write_sweep([1], 2)
     monkeypatch.setattr(
-        "orbitsplit.experiment.scheduler.Scheduler.inspect_jobs", inspect_hidden_job
+        "orbitsplit.experiment.sweep.scheduler.Scheduler.inspect_jobs", inspect_hidden_job
     )
     assert study.run_sweep().verdict.passed

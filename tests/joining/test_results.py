@@ -9,8 +9,8 @@ from pathlib import Path
 import pytest
 from tests.experiment.studies import write_files
 
-from orbitsplit.experiment.joining import replacement, results
-from orbitsplit.experiment.joining.journal import Lease, Published
+from orbitsplit.experiment.sweep.joining import replacement, results
+from orbitsplit.experiment.sweep.joining.journal import Lease, Published
 from orbitsplit.records.layout import CHECKPOINT_REQUEST_FILE
 
 USER_FILES = {"notes.txt": "mine", "versions/plot.png": "mine", "artifacts/2/vm/later.txt": "mine"}

@@ -7,8 +7,8 @@ import pytest
 from tests.experiment.studies import STRATEGY_SETTINGS, format_strategy, write_files
 
 from orbitsplit import run_job
-from orbitsplit.experiment.report import write_report
-from orbitsplit.experiment.scheduler import Scheduler
+from orbitsplit.experiment.analysis.report import write_report
+from orbitsplit.experiment.sweep.scheduler import Scheduler
 from orbitsplit.records.layout import LOCK_FILE
 from orbitsplit.records.ownership import list_entries
 

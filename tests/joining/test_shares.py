@@ -3,7 +3,7 @@
 from hypothesis import given
 from hypothesis import strategies as st
 
-from orbitsplit.experiment.joining.shares import Load, count_claimable_jobs, should_hand_over
+from orbitsplit.experiment.sweep.joining.shares import Load, count_claimable_jobs, should_hand_over
 
 
 def claim_greedily(loads, job_count):

@@ -11,7 +11,7 @@ from tests.learning.test_named_cuts import CLASS_COUNT, SHAPE, check_round, desc
 import orbitsplit
 from orbitsplit.backends.recovery import recover_versions
 from orbitsplit.errors import InputError
-from orbitsplit.experiment.preview.text import format_preview
+from orbitsplit.experiment.analysis.preview.text import format_preview
 from orbitsplit.learning.layout import parse_tensors
 from orbitsplit.learning.models.architecture import draw_initial_tensors, list_children
 from orbitsplit.learning.models.cut_costs import list_builtin_cuts

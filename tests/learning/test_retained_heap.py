@@ -4,7 +4,7 @@ import os
 import subprocess
 import sys
 
-from orbitsplit.experiment.local_executor import SERVER_ENVIRONMENT
+from orbitsplit.experiment.execution.local_executor import SERVER_ENVIRONMENT
 
 PROGRAM = """
 from orbitsplit.learning.memory import read_anonymous_memory, release_free_memory

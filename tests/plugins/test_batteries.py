@@ -10,7 +10,7 @@ from tests.experiment.interruptions import SCENARIO_PATH, assert_same_record, ru
 
 import orbitsplit
 from orbitsplit.errors import InputError
-from orbitsplit.experiment.report import write_report
+from orbitsplit.experiment.analysis.report import write_report
 from orbitsplit.records import events
 from orbitsplit.units import NEVER_US
 from orbitsplit.verify import verify_run

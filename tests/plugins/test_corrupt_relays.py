@@ -13,7 +13,7 @@ from tests.plugins.test_local_tensors import BATCH_NORM_MODEL, list_digests
 import orbitsplit
 from orbitsplit.data.datasets import load_dataset
 from orbitsplit.errors import InputError
-from orbitsplit.experiment.report import write_report
+from orbitsplit.experiment.analysis.report import write_report
 from orbitsplit.learning.merge.merger import Merger
 from orbitsplit.learning.training.losses import decode_labels, encode_labels
 from orbitsplit.records import events

@@ -13,9 +13,9 @@ from tests.experiment.interruptions import (
 
 import orbitsplit
 from orbitsplit.errors import InputError
-from orbitsplit.experiment.inputs import describe_inputs
 from orbitsplit.experiment.job.coordinator import execute_job
-from orbitsplit.experiment.output_directory import initialize_run_directory
+from orbitsplit.experiment.job.inputs import describe_inputs
+from orbitsplit.experiment.job.output_directory import initialize_run_directory
 from orbitsplit.records import events
 from orbitsplit.records.row_tables import RowStore
 from orbitsplit.simulation.cell import Cell

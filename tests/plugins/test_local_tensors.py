@@ -15,9 +15,9 @@ import orbitsplit
 from orbitsplit.cli.formatting import describe_outcome
 from orbitsplit.data.datasets import load_dataset
 from orbitsplit.errors import InputError
+from orbitsplit.experiment.analysis.report import write_report
+from orbitsplit.experiment.analysis.report.targets import Target, read_target, select_common_target
 from orbitsplit.experiment.measures import list_class_recalls
-from orbitsplit.experiment.report import write_report
-from orbitsplit.experiment.report.targets import Target, read_target, select_common_target
 from orbitsplit.learning import relay_models
 from orbitsplit.learning.metrics import compute_own_metrics
 from orbitsplit.records.layout import DIVERGENCE_FILE

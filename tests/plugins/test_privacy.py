@@ -14,10 +14,10 @@ from tests.plugins.test_corrupt_relays import PLAIN_SGD, list_violations, load_c
 
 import orbitsplit
 from orbitsplit.errors import InputError
-from orbitsplit.experiment.preview.job import preview_scenario
-from orbitsplit.experiment.preview.text import format_preview
-from orbitsplit.experiment.privacy_budget import compute_budget
-from orbitsplit.experiment.report import write_report
+from orbitsplit.experiment.analysis.preview.job import preview_scenario
+from orbitsplit.experiment.analysis.preview.text import format_preview
+from orbitsplit.experiment.analysis.report import write_report
+from orbitsplit.experiment.job.privacy_budget import compute_budget
 from orbitsplit.records.events import ContributionRefused
 from orbitsplit.scenario.sections.privacy import Privacy
 

@@ -5,7 +5,7 @@ import pytest
 from tests.plugins.test_corrupt_relays import PLAIN_SGD
 
 from orbitsplit.data.datasets import load_dataset
-from orbitsplit.experiment.preview.job import preview_scenario
+from orbitsplit.experiment.analysis.preview.job import preview_scenario
 from orbitsplit.scenario import load_scenario
 
 pytest.importorskip("dp_accounting")

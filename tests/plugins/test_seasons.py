@@ -12,8 +12,8 @@ from tests.plugins.test_batteries import ENERGY, FAULTS, STEP_J, select_rows
 
 import orbitsplit
 from orbitsplit.errors import InputError
-from orbitsplit.experiment.preview.job import preview_scenario
-from orbitsplit.experiment.preview.text import format_preview
+from orbitsplit.experiment.analysis.preview.job import preview_scenario
+from orbitsplit.experiment.analysis.preview.text import format_preview
 from orbitsplit.fleet.solar import compute_irradiance_w_m2
 from orbitsplit.records import events
 from orbitsplit.records.export import write_history

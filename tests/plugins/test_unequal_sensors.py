@@ -5,7 +5,7 @@ from collections import Counter
 
 import pytest
 
-from orbitsplit.experiment.preview.job import preview_scenario
+from orbitsplit.experiment.analysis.preview.job import preview_scenario
 from orbitsplit.protocol.training.selection import select_sensors
 from orbitsplit.protocol.training.stragglers import plan_step_limits, reserve_returns
 from orbitsplit.records import events

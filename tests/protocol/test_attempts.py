@@ -17,7 +17,7 @@ from tests.seeded.promises import select_rows
 from tests.seeded.scenarios import COMMON_SETTINGS
 
 from orbitsplit.errors import JobError
-from orbitsplit.experiment.privacy_budget import count_releases
+from orbitsplit.experiment.job.privacy_budget import count_releases
 from orbitsplit.protocol.aggregation.ledger import Ledger
 from orbitsplit.protocol.consensus.record import Outcome
 from orbitsplit.protocol.messages import Submission

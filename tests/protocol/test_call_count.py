@@ -5,7 +5,7 @@ from collections import Counter
 
 from tests.seeded.scenarios import COMMON_SETTINGS
 
-from orbitsplit.experiment.preview.simulation import simulate_protocol
+from orbitsplit.experiment.analysis.preview.simulation import simulate_protocol
 from orbitsplit.scenario import load_scenario
 from orbitsplit.simulation.drivers import Driver
 from orbitsplit.simulation.world import build_world

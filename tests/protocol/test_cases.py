@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from orbitsplit.experiment.launcher import run_job
+from orbitsplit.experiment.sweep.launcher import run_job
 from orbitsplit.records import events
 
 CASE_DIRECTORY = Path(__file__).parent / "cases"

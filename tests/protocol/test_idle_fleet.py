@@ -8,7 +8,7 @@ from tests.protocol.harness import WINDOW_S, create_ring_scenario, create_trial,
 from tests.seeded.promises import select_rows
 
 from orbitsplit.errors import JobError
-from orbitsplit.experiment.preview.forecast import forecast_job
+from orbitsplit.experiment.analysis.preview.forecast import forecast_job
 from orbitsplit.protocol.aggregation.aggregator import Aggregator
 from orbitsplit.protocol.messages import UploadPart
 from orbitsplit.protocol.relay import Relay

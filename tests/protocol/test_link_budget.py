@@ -8,8 +8,8 @@ import pytest
 from tests.protocol.harness import create_ring_scenario
 
 from orbitsplit.errors import InputError
-from orbitsplit.experiment.launcher import plan_job, run_job
-from orbitsplit.experiment.sweep import run_sweep
+from orbitsplit.experiment.sweep.command import run_sweep
+from orbitsplit.experiment.sweep.launcher import plan_job, run_job
 from orbitsplit.verify import verify_run
 
 SCENARIO_PATH = Path(__file__).parent / "cases" / "handoff_livelock.toml"

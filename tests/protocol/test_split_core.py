@@ -18,7 +18,7 @@ from tests.seeded.trial import Trial
 
 from orbitsplit import InputError
 from orbitsplit.contacts.core_schedule import LOOKAHEAD_STEP_COUNT, choose_group
-from orbitsplit.experiment.job_limits import check_new_job
+from orbitsplit.experiment.analysis.preview.job_limits import check_new_job
 from orbitsplit.protocol.consensus.peers import PeerMonitor
 from orbitsplit.protocol.network import Network
 from orbitsplit.records import events

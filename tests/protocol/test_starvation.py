@@ -7,7 +7,7 @@ from tests.protocol.harness import WINDOW_S, create_ring_scenario, create_trial,
 from tests.protocol.test_commit_rules import list_manifests
 from tests.seeded import contact_plans
 
-from orbitsplit.experiment.preview.job import preview_scenario
+from orbitsplit.experiment.analysis.preview.job import preview_scenario
 from orbitsplit.protocol.aggregation.aggregator import Aggregator
 from orbitsplit.protocol.aggregation.ledger import Ledger
 from orbitsplit.units import SECOND_US

@@ -6,7 +6,7 @@ import pytest
 from tests.protocol.harness import WINDOW_S, create_ring_scenario, create_trial, run_job
 from tests.seeded.promises import select_rows
 
-from orbitsplit.experiment.preview.job import preview_scenario
+from orbitsplit.experiment.analysis.preview.job import preview_scenario
 from orbitsplit.protocol.training.stragglers import describe_stragglers
 from orbitsplit.records import events
 from orbitsplit.units import SECOND_US

@@ -4,7 +4,7 @@ from collections import Counter
 
 import pytest
 
-from orbitsplit.experiment.preview.job import preview_scenario
+from orbitsplit.experiment.analysis.preview.job import preview_scenario
 from orbitsplit.protocol.access.budget import Budget, WaitingRelay
 from orbitsplit.protocol.access.gateway import Gateway
 from orbitsplit.scenario import load_scenario

@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 
-from orbitsplit.experiment.output_directory import write_settings
+from orbitsplit.experiment.job.output_directory import write_settings
 from orbitsplit.records.run_id import claim_run_id, read_run_id
 from orbitsplit.scenario import Scenario
 

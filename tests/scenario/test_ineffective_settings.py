@@ -79,6 +79,6 @@ def test_stored_sweep_with_a_refused_setting_continues(tmp_path, monkeypatch):
     path.write_text(f'base = "{SCENARIO_PATH}"\ngrid.seed = [1]')
     with monkeypatch.context() as patch:
         patch.setattr(exclusions, "_list_format_4_exclusions", lambda _: [])
-        patch.setattr("orbitsplit.experiment.sweep_record.FORMAT_VERSION", 3)
+        patch.setattr("orbitsplit.experiment.sweep.sweep_record.FORMAT_VERSION", 3)
         run_sweep(1)
     assert run_sweep(2).rows[0]["version_count"] == 2

@@ -10,8 +10,8 @@ from tests.simulation.test_log_order import Observer
 
 from orbitsplit.backends import frames
 from orbitsplit.backends.assignment import Assignment
-from orbitsplit.backends.cluster.root_link import RemoteFiles, RootLink
 from orbitsplit.backends.hosted_job import HostedJob, JobInputs
+from orbitsplit.backends.remote.root_link import RemoteFiles, RootLink
 from orbitsplit.backends.workers.clients import InlineClient
 from orbitsplit.protocol.observations import VersionPublished
 from orbitsplit.protocol.stored import format_blob_key
@@ -127,7 +127,7 @@ def test_remote_host_waits_until_the_root_has_logged_a_copy(tmp_path, monkeypatc
         root._acknowledged_sequence = sent_frames[-1].sequence
 
     connection = SimpleNamespace(send_frame=sent_frames.append, wait_for_input=acknowledge_frames)
-    monkeypatch.setattr("orbitsplit.backends.cluster.root_link.Connection", lambda *_: connection)
+    monkeypatch.setattr("orbitsplit.backends.remote.root_link.Connection", lambda *_: connection)
     root = RootLink(None, None, None)
     files = RemoteFiles(build_world(create_ring_scenario(tmp_path)), tmp_path, 0, root, 10)
     files.append_log("links/satellite-0.log", [DiskChanged(0, 0, [b"digest"], [])])

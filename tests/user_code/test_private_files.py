@@ -20,8 +20,8 @@ from tests.experiment.studies import (
 )
 from tests.experiment.transfers import LocalSource
 
-from orbitsplit.experiment.cluster.record_copy import RecordCopy
-from orbitsplit.experiment.joining.results import fetch_job
+from orbitsplit.experiment.sweep.cluster.record_copy import RecordCopy
+from orbitsplit.experiment.sweep.joining.results import fetch_job
 from orbitsplit.records.layout import PROBE_CLIPS_FILE, STAGING_DIRECTORY
 from orbitsplit.records.permissions import Access, copy_file, read_access
 from orbitsplit.records.probes import write_probe_clips

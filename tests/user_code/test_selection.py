@@ -17,7 +17,7 @@ from tests.experiment.studies import (
 )
 
 from orbitsplit import load_scenario, run_job
-from orbitsplit.experiment import job_snapshot
+from orbitsplit.experiment.job.continuation import job_snapshot
 from orbitsplit.user_code import imports, selection
 from orbitsplit.user_code.capture import capture_snapshot
 

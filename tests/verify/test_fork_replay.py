@@ -8,11 +8,11 @@ import pytest
 from tests.experiment.releases import resume_run
 
 from orbitsplit import InputError, verify_run
-from orbitsplit.experiment.continuation.fork import initialize_fork
-from orbitsplit.experiment.continuation.replay import prepare_resume
-from orbitsplit.experiment.inputs import describe_inputs
 from orbitsplit.experiment.job import coordinator
 from orbitsplit.experiment.job.checkpoint_store import CheckpointStore
+from orbitsplit.experiment.job.continuation.fork import initialize_fork
+from orbitsplit.experiment.job.continuation.replay import prepare_resume
+from orbitsplit.experiment.job.inputs import describe_inputs
 from orbitsplit.records.export import write_history
 from orbitsplit.records.run import Run
 from orbitsplit.scenario import load_scenario

@@ -13,10 +13,10 @@ import pytest
 from tests.verify.windows import summarize_verdict, verify_in_small_windows
 
 from orbitsplit import run_job
-from orbitsplit.experiment import history_totals
+from orbitsplit.experiment.job import history_totals
+from orbitsplit.experiment.job.saved_verdict import load_saved_verdict
 from orbitsplit.experiment.measures import compute_measures
-from orbitsplit.experiment.saved_verdict import load_saved_verdict
-from orbitsplit.experiment.scheduler import Scheduler
+from orbitsplit.experiment.sweep.scheduler import Scheduler
 from orbitsplit.records import events, export, readers, time_partition
 from orbitsplit.records.format_history import FormatHistory, Period
 from orbitsplit.records.layout import MIGRATED_SUM_FILE

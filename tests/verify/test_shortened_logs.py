@@ -11,8 +11,8 @@ from tests.experiment.releases import SCENARIO_PATH, resume_run
 from tests.experiment.test_write_errors import FAILING_JOB
 
 from orbitsplit import load_scenario
-from orbitsplit.experiment.inputs import describe_inputs
-from orbitsplit.experiment.output_directory import initialize_run_directory
+from orbitsplit.experiment.job.inputs import describe_inputs
+from orbitsplit.experiment.job.output_directory import initialize_run_directory
 from orbitsplit.records.layout import DIVERGENCE_FILE, WRITTEN_LENGTHS_FILE
 
 LOG_NAME = "history/relay-0.log"

@@ -9,8 +9,6 @@ from contextlib import ExitStack, closing
 from pathlib import Path
 
 from orbitsplit.backends.assignment import Assignment, write_assignment
-from orbitsplit.backends.cluster.remote_pools import RemotePools
-from orbitsplit.backends.cluster.standing_network import write_pool_settings
 from orbitsplit.backends.host_files import RunFiles
 from orbitsplit.backends.host_process import count_free_descriptors
 from orbitsplit.backends.in_process import InProcessBackend
@@ -21,6 +19,8 @@ from orbitsplit.backends.job_directories import (
     has_blob_sharing,
 )
 from orbitsplit.backends.process_backend import IDLE_INTERVAL_S
+from orbitsplit.backends.remote.remote_pools import RemotePools
+from orbitsplit.backends.remote.standing_network import write_pool_settings
 from orbitsplit.backends.socket_directory import open_short_path
 from orbitsplit.backends.standing_hosts import require_hosts_directory, watch_syncs
 from orbitsplit.backends.transport import Poller

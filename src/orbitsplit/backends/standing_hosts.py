@@ -21,8 +21,6 @@ from orbitsplit.backends.assignment import (
     LearnerReader,
     write_assignment,
 )
-from orbitsplit.backends.cluster.remote_pools import RemotePools
-from orbitsplit.backends.cluster.standing_network import StandingNetwork, write_pool_settings
 from orbitsplit.backends.descriptions import describe_process
 from orbitsplit.backends.forking import fork_children
 from orbitsplit.backends.frames import StartJob
@@ -42,6 +40,8 @@ from orbitsplit.backends.job_directories import (
 )
 from orbitsplit.backends.peers import UnixPeers, connect_when_listening, create_unix_listener
 from orbitsplit.backends.plugin_calls import PluginCaller, answer_call
+from orbitsplit.backends.remote.remote_pools import RemotePools
+from orbitsplit.backends.remote.standing_network import StandingNetwork, write_pool_settings
 from orbitsplit.backends.socket_directory import open_short_path
 from orbitsplit.backends.transport import Poller
 from orbitsplit.backends.workers.pool import SOCKET_NAME, PoolSettings, WorkerPool

@@ -45,7 +45,9 @@ def describe_status(status: Mapping[str, Any]) -> str:
 
 def format_status(status: Mapping[str, Any]) -> str:
     """Return the text of `orbitsplit status`, for a run or a sweep."""
-    from orbitsplit.experiment.status import describe_pending_job  # `--help` does not need it.
+    from orbitsplit.experiment.sweep.status import (
+        describe_pending_job,  # `--help` does not need it.
+    )
 
     lines = [f"State: {status['state']}"]
     if launcher := status.get("launcher"):

@@ -104,13 +104,13 @@ def print_plan(
 ) -> None:
     """Estimate coverage, skew and costs without training."""
     from orbitsplit.cli.progress import show_elapsed_time
-    from orbitsplit.experiment.launcher import plan_job
-    from orbitsplit.experiment.preview.sweep import (
+    from orbitsplit.experiment.analysis.preview.sweep import (
         format_sweep_preview,
         load_job_scenario,
         plan_sweep,
     )
-    from orbitsplit.experiment.preview.text import format_preview
+    from orbitsplit.experiment.analysis.preview.text import format_preview
+    from orbitsplit.experiment.sweep.launcher import plan_job
     from orbitsplit.scenario import is_sweep_file
 
     format_text = format_preview
@@ -158,7 +158,7 @@ def launch_job(
 ) -> None:
     """Run one job, then verify it and write its report."""
     from orbitsplit.cli.progress import show_progress
-    from orbitsplit.experiment.launcher import run_job
+    from orbitsplit.experiment.sweep.launcher import run_job
 
     with show_progress("Repeat the command with --resume to continue.") as progress_callback:
         result = run_job(
@@ -206,7 +206,7 @@ def launch_sweep(
 ) -> None:
     """Run a grid of jobs, skipping those that are complete."""
     from orbitsplit.cli.progress import show_progress
-    from orbitsplit.experiment.sweep import run_sweep
+    from orbitsplit.experiment.sweep.command import run_sweep
 
     with show_progress("Repeat the command to continue.") as progress_callback:
         result = run_sweep(
@@ -238,7 +238,7 @@ def launch_sweep(
 @app.command("status")
 def print_status(path: RunOrSweepPath, as_json: JsonFlag = False) -> None:
     """Show the state of a run or sweep, live or not."""
-    from orbitsplit.experiment.status import read_status
+    from orbitsplit.experiment.sweep.status import read_status
 
     status = read_status(path)
     print(_format_json(status) if as_json else format_status(status))
@@ -259,7 +259,7 @@ def print_history(
     ] = None,
 ) -> None:
     """Print the clients' record as JSON Lines."""
-    from orbitsplit.experiment.copied_records import open_records
+    from orbitsplit.experiment.job.copied_records import open_records
     from orbitsplit.records.export import write_history
     from orbitsplit.records.run import load_run
 
@@ -276,7 +276,7 @@ def print_verdict(
     ] = False,
 ) -> None:
     """Check every promise; exit with 1 on a violation."""
-    from orbitsplit.experiment.copied_records import open_records
+    from orbitsplit.experiment.job.copied_records import open_records
     from orbitsplit.verify import verify_path
 
     with divert_standard_output(as_json):
@@ -289,7 +289,7 @@ def print_verdict(
 def write_recovered_versions(run: RunPath, output_directory: OutputDirectory) -> None:
     """Rebuild every version from the satellites' disks alone."""
     from orbitsplit.backends.recovery import describe_unconfirmed, recover_versions
-    from orbitsplit.experiment.copied_records import open_records
+    from orbitsplit.experiment.job.copied_records import open_records
 
     with open_records(run) as directory:
         version_count = recover_versions(directory, output_directory)
@@ -300,7 +300,7 @@ def write_recovered_versions(run: RunPath, output_directory: OutputDirectory) ->
 @app.command("report")
 def write_report_files(path: RunOrSweepPath) -> None:
     """Write report.html and the figures."""
-    from orbitsplit.experiment.report import write_report
+    from orbitsplit.experiment.analysis.report import write_report
 
     print(f"Report: {write_report(path)}")
 
@@ -311,7 +311,7 @@ def serve_live_page(
     port: Annotated[int, typer.Option(min=0, max=65535, show_default="a free one")] = 0,
 ) -> None:
     """Serve a live page on the loopback address."""
-    from orbitsplit.experiment.watch.server import WatchServer
+    from orbitsplit.experiment.analysis.watch.server import WatchServer
 
     with WatchServer(path, port) as server, contextlib.suppress(KeyboardInterrupt):
         print(f"Watching {path} at {server.url} until Ctrl-C", flush=True)

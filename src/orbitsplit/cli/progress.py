@@ -15,7 +15,7 @@ from rich.table import Table
 from rich.text import Text
 
 from orbitsplit.cli.formatting import describe_outcome, describe_status, list_status_cells
-from orbitsplit.experiment.scheduled_job import ProgressCallback, ScheduledJob
+from orbitsplit.experiment.sweep.scheduled_job import ProgressCallback, ScheduledJob
 from orbitsplit.records.run import Run
 
 REFRESH_INTERVAL_S = 0.25

@@ -31,39 +31,22 @@ from orbitsplit.backends.step_progress import StepTimes
 from orbitsplit.backends.termination import defer_termination
 from orbitsplit.backends.transport import Connection, Poller, RequestStream
 from orbitsplit.errors import format_user_error
-from orbitsplit.experiment.capacity import Resources, count_standing_hosts
-from orbitsplit.experiment.executor import Task, TaskResult
-from orbitsplit.experiment.memory_watch import MemoryWatch
+from orbitsplit.experiment.execution.capacity import Resources, count_standing_hosts
+from orbitsplit.experiment.execution.executor import Task, TaskResult
+from orbitsplit.experiment.execution.memory_watch import MemoryWatch
+from orbitsplit.experiment.execution.server_messages import (
+    CancelTask,
+    PrepareReport,
+    StartTask,
+    StopHosts,
+    TaskEnded,
+    TaskStarted,
+)
 from orbitsplit.records.layout import WORKSPACE_PLAN_FILE
 from orbitsplit.system_limits import MAX_PROCESS_COUNT, open_standard_streams, set_task_count
 from orbitsplit.user_code.artifacts import remove_orphaned_workspaces
 
 PROCESS_REDUCTION_FACTOR = 4  # for a job that has run out of memory by itself
-
-
-class StartTask(msgspec.Struct, tag=True):
-    task: Task
-
-
-class CancelTask(msgspec.Struct, tag=True):
-    task: Task
-
-
-class StopHosts(msgspec.Struct, tag=True):
-    hosts_key: str
-
-
-class PrepareReport(msgspec.Struct, tag=True):
-    pass
-
-
-class TaskStarted(msgspec.Struct, tag=True):
-    task: Task
-    pid: int
-
-
-class TaskEnded(msgspec.Struct, tag=True):
-    result: TaskResult
 
 
 @dataclass

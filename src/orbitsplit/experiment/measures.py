@@ -9,9 +9,9 @@ from typing import Any
 
 import numpy as np
 
-from orbitsplit.experiment.history_totals import HistoryTotals, sum_history
-from orbitsplit.experiment.saved_verdict import load_or_compute_verdict
-from orbitsplit.experiment.takeovers import list_takeovers
+from orbitsplit.experiment.job.history_totals import HistoryTotals, list_uploaded_bytes, sum_history
+from orbitsplit.experiment.job.saved_verdict import load_or_compute_verdict
+from orbitsplit.experiment.job.takeovers import list_takeovers
 from orbitsplit.records import events
 from orbitsplit.records.names import parse_contribution_id
 from orbitsplit.records.run import Run
@@ -89,10 +89,6 @@ def get_end_time_s(run: Run) -> float:
 def count_uploaded_bytes(run: Run, times_s: list[float]) -> list[int]:
     """Return the bytes that sensors and relays had uploaded at each of the ascending `times_s`."""
     return list_uploaded_bytes(sum_history(run, list(map(to_microseconds, times_s)), NEVER_US))
-
-
-def list_uploaded_bytes(totals: HistoryTotals) -> list[int]:
-    return totals.accumulate_bytes([("sensor_uplink", "step"), ("relay_uplink", "upload")])
 
 
 def list_class_recalls(metric_row: Mapping[str, Any], is_shared: bool = False) -> dict[int, float]:

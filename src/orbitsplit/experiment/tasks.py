@@ -9,11 +9,11 @@ from typing import Any
 import msgspec
 
 from orbitsplit.backends.build_identity import SOURCE_DIGEST
-from orbitsplit.backends.cluster.agent_pool import AgentGroup
-from orbitsplit.backends.cluster.pool_list import POOL_ADDRESS_NAME, PoolAccess
-from orbitsplit.backends.cluster.pool_server import serve_pool
 from orbitsplit.backends.isolation import build_isolated_world, runs_user_code
 from orbitsplit.backends.machine_identity import describe_machine
+from orbitsplit.backends.remote.agent_pool import AgentGroup
+from orbitsplit.backends.remote.pool_list import POOL_ADDRESS_NAME, PoolAccess
+from orbitsplit.backends.remote.pool_server import serve_pool
 from orbitsplit.backends.standing_hosts import StandingSettings, run_standing_hosts
 from orbitsplit.backends.workers.priority import start_core_rotation
 from orbitsplit.contacts.onboard import resolve_relay_site
@@ -32,32 +32,38 @@ from orbitsplit.errors import (
     names_disk_failure,
     restore_paths,
 )
-from orbitsplit.experiment.capacity import (
-    Resources,
-    check_memory,
-    choose_remote_pool,
-    choose_standing_pool,
-    count_standing_hosts,
-)
-from orbitsplit.experiment.continuation.checkpoint_copy import restore_checkpoint_copy
-from orbitsplit.experiment.continuation.inspection import inspect_job
-from orbitsplit.experiment.continuation.stored_job import list_record_paths
-from orbitsplit.experiment.executor import DiskSize, JobSize, Task, TaskOutcome, TaskResult
-from orbitsplit.experiment.job.coordinator import execute_job
-from orbitsplit.experiment.job_limits import (
+from orbitsplit.experiment.analysis.preview.costs import measure_job_size
+from orbitsplit.experiment.analysis.preview.forecast import forecast_certain_workload
+from orbitsplit.experiment.analysis.preview.job_limits import (
     check_job_disk,
     check_new_job,
     check_training_duration,
     estimate_disk_size,
     fit_job,
 )
-from orbitsplit.experiment.live_verification import can_be_long, follow_job
-from orbitsplit.experiment.output_directory import write_json
-from orbitsplit.experiment.preview.costs import measure_job_size
-from orbitsplit.experiment.preview.forecast import forecast_certain_workload
-from orbitsplit.experiment.remote_result import install_result
-from orbitsplit.experiment.saved_verdict import save_verdict
-from orbitsplit.experiment.size_prediction import predict_job_size
+from orbitsplit.experiment.execution.capacity import (
+    Resources,
+    check_memory,
+    choose_remote_pool,
+    choose_standing_pool,
+    count_standing_hosts,
+)
+from orbitsplit.experiment.execution.executor import (
+    DiskSize,
+    JobSize,
+    Task,
+    TaskOutcome,
+    TaskResult,
+)
+from orbitsplit.experiment.execution.size_prediction import predict_job_size
+from orbitsplit.experiment.job.continuation.checkpoint_copy import restore_checkpoint_copy
+from orbitsplit.experiment.job.continuation.inspection import inspect_job
+from orbitsplit.experiment.job.continuation.stored_job import list_record_paths
+from orbitsplit.experiment.job.coordinator import execute_job
+from orbitsplit.experiment.job.live_verification import can_be_long, follow_job
+from orbitsplit.experiment.job.output_directory import write_json
+from orbitsplit.experiment.job.saved_verdict import save_verdict
+from orbitsplit.experiment.sweep.remote_result import install_result
 from orbitsplit.fleet.relays import build_relays
 from orbitsplit.learning import kernels
 from orbitsplit.learning.memory import release_free_memory
@@ -122,8 +128,8 @@ def _may_import_torch(scenario: Scenario) -> bool:
 def preload_report() -> None:
     """Import Matplotlib while the last job runs, so that the report need not wait for that."""
     with contextlib.suppress(Exception):  # The report raises the error again.
-        from orbitsplit.experiment.report.charts import load_renderers
-        from orbitsplit.experiment.report.page import load_template
+        from orbitsplit.experiment.analysis.report.charts import load_renderers
+        from orbitsplit.experiment.analysis.report.page import load_template
 
         load_template()
         load_renderers()
@@ -216,7 +222,7 @@ def _dispatch_task(task: Task, machine: Resources, hosts_directory: Path | None)
                 check_job_disk(world, workload, Path(task.stored_directory), is_resumed=True)
                 inspection = inspect_job(world, Path(task.stored_directory))
         case "plan":
-            from orbitsplit.experiment.preview.job import preview_scenario
+            from orbitsplit.experiment.analysis.preview.job import preview_scenario
 
             scenario, cache_directory = _load_task_scenario(task), Path(task.cache_directory)
             preview = preview_scenario(
@@ -242,11 +248,11 @@ def _dispatch_task(task: Task, machine: Resources, hosts_directory: Path | None)
         case "unpack":
             has_verdict = install_result(directory)
         case "figures":
-            from orbitsplit.experiment.report import save_sweep_figures
+            from orbitsplit.experiment.analysis.report import save_sweep_figures
 
             save_sweep_figures(directory, Path(task.cache_directory, FIGURE_LIST_FILE))
         case "report":
-            from orbitsplit.experiment.report import write_report
+            from orbitsplit.experiment.analysis.report import write_report
 
             list_path = Path(task.cache_directory, FIGURE_LIST_FILE)
             report_path = str(

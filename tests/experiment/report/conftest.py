@@ -10,7 +10,7 @@ import tomli_w
 from tests.experiment.report.chromium import CHROMIUM_PATH, Browser
 
 from orbitsplit import run_sweep
-from orbitsplit.experiment.report import write_report
+from orbitsplit.experiment.analysis.report import write_report
 
 CLASS_NAMES = ["=1+1", r"$\owl{$", "<img src=x onerror=alert(1)>", "_鶯"]
 REGION_NAMES = ["</td><script>alert(1)</script>", "_$a^$"]

@@ -11,17 +11,17 @@ from tests.experiment.report.test_browser import CHROMIUM_PATH, probe_page
 from tests.experiment.report.test_questions import list_texts
 
 import orbitsplit
-from orbitsplit.experiment.central_reference import CentralReference
-from orbitsplit.experiment.report import write_report
-from orbitsplit.experiment.report.page import Page, write_page
-from orbitsplit.experiment.report.setting_tables import (
+from orbitsplit.experiment.analysis.report import write_report
+from orbitsplit.experiment.analysis.report.page import Page, write_page
+from orbitsplit.experiment.analysis.report.setting_tables import (
     build_difference_table,
     build_result_table,
     build_weakest_species_table,
 )
-from orbitsplit.experiment.report.species_table import build_species_table
-from orbitsplit.experiment.report.sweep_jobs import JobResult, group_jobs
-from orbitsplit.experiment.report.targets import Target
+from orbitsplit.experiment.analysis.report.species_table import build_species_table
+from orbitsplit.experiment.analysis.report.sweep_jobs import JobResult, group_jobs
+from orbitsplit.experiment.analysis.report.targets import Target
+from orbitsplit.experiment.sweep.central_reference import CentralReference
 from orbitsplit.records.run import Run
 
 TINY_SCENARIO = Path(__file__).parents[2] / "scenarios/tiny.toml"

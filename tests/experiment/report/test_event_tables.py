@@ -3,8 +3,8 @@
 import pytest
 
 from orbitsplit import run_job
-from orbitsplit.experiment.report.event_tables import build_event_tables
-from orbitsplit.experiment.report.timeline_entries import list_timeline_entries
+from orbitsplit.experiment.analysis.report.event_tables import build_event_tables
+from orbitsplit.experiment.analysis.report.timeline_entries import list_timeline_entries
 
 
 @pytest.fixture

@@ -9,12 +9,12 @@ import numpy as np
 import pytest
 
 import orbitsplit
-from orbitsplit.experiment.report import time_map, write_report
-from orbitsplit.experiment.report.best_setting import describe_best_setting
-from orbitsplit.experiment.report.page import Curve, Curves, Page, write_page
-from orbitsplit.experiment.report.species_table import build_species_table
-from orbitsplit.experiment.report.sweep_jobs import group_jobs, load_jobs
-from orbitsplit.experiment.report.world_map import build_run_orbits
+from orbitsplit.experiment.analysis.report import time_map, write_report
+from orbitsplit.experiment.analysis.report.best_setting import describe_best_setting
+from orbitsplit.experiment.analysis.report.page import Curve, Curves, Page, write_page
+from orbitsplit.experiment.analysis.report.species_table import build_species_table
+from orbitsplit.experiment.analysis.report.sweep_jobs import group_jobs, load_jobs
+from orbitsplit.experiment.analysis.report.world_map import build_run_orbits
 from orbitsplit.records import events
 from orbitsplit.records.names import parse_ranges
 
@@ -107,7 +107,7 @@ def test_long_job_has_whole_regions_and_still_true_positions(
     monkeypatch.setattr(time_map, "MAX_ELEMENT_SET_COUNT", 800)
     build_map = time_map.build_time_map
     monkeypatch.setattr(
-        "orbitsplit.experiment.report.job_figures.build_time_map",
+        "orbitsplit.experiment.analysis.report.job_figures.build_time_map",
         lambda run, entries, _: build_map(run, entries, 60 * 86_400),
     )
     run = orbitsplit.load_run(copy_job(user_names["variants"][0]))

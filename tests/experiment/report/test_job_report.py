@@ -8,10 +8,10 @@ import pytest
 
 from orbitsplit.backends import build_identity
 from orbitsplit.errors import InputError
-from orbitsplit.experiment.output_directory import lock_directory
-from orbitsplit.experiment.report import write_report
-from orbitsplit.experiment.report.world_map import plot_map
-from orbitsplit.experiment.saved_verdict import load_saved_verdict
+from orbitsplit.experiment.analysis.report import write_report
+from orbitsplit.experiment.analysis.report.world_map import plot_map
+from orbitsplit.experiment.job.output_directory import lock_directory
+from orbitsplit.experiment.job.saved_verdict import load_saved_verdict
 from orbitsplit.records.run import load_run
 
 FIGURE_NAMES = {

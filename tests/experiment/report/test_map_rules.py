@@ -7,7 +7,7 @@ import pytest
 from tests.orbits.test_constellation import create_omm_records, format_csv
 
 from orbitsplit import InputError
-from orbitsplit.experiment.report.world_map import build_run_orbits
+from orbitsplit.experiment.analysis.report.world_map import build_run_orbits
 from orbitsplit.scenario import format_scenario, load_scenario
 
 

@@ -4,8 +4,8 @@ import os
 
 import pytest
 
-from orbitsplit.experiment.report import parallel
-from orbitsplit.experiment.report.parallel import map_in_processes
+from orbitsplit.experiment.analysis.report import parallel
+from orbitsplit.experiment.analysis.report.parallel import map_in_processes
 from orbitsplit.system_limits import Allowance
 
 

@@ -11,18 +11,24 @@ import pytest
 from matplotlib.backends.backend_pdf import FigureCanvasPdf
 
 from orbitsplit import load_run
-from orbitsplit.experiment.report import write_report
-from orbitsplit.experiment.report.charts import use_report_style
-from orbitsplit.experiment.report.comparisons import estimate_difference
-from orbitsplit.experiment.report.event_tables import build_event_tables
-from orbitsplit.experiment.report.learning_charts import plot_recall_by_species
-from orbitsplit.experiment.report.relay_charts import plot_inclusion
-from orbitsplit.experiment.report.setting_tables import build_difference_table, build_result_table
-from orbitsplit.experiment.report.species_table import build_species_table
-from orbitsplit.experiment.report.sweep_charts import plot_bands_by_time, plot_time_to_target
-from orbitsplit.experiment.report.sweep_jobs import JobResult, group_jobs
-from orbitsplit.experiment.report.targets import Target
-from orbitsplit.experiment.report.verdicts import build_job_verdict_table, format_verdict
+from orbitsplit.experiment.analysis.report import write_report
+from orbitsplit.experiment.analysis.report.charts import use_report_style
+from orbitsplit.experiment.analysis.report.comparisons import estimate_difference
+from orbitsplit.experiment.analysis.report.event_tables import build_event_tables
+from orbitsplit.experiment.analysis.report.learning_charts import plot_recall_by_species
+from orbitsplit.experiment.analysis.report.relay_charts import plot_inclusion
+from orbitsplit.experiment.analysis.report.setting_tables import (
+    build_difference_table,
+    build_result_table,
+)
+from orbitsplit.experiment.analysis.report.species_table import build_species_table
+from orbitsplit.experiment.analysis.report.sweep_charts import (
+    plot_bands_by_time,
+    plot_time_to_target,
+)
+from orbitsplit.experiment.analysis.report.sweep_jobs import JobResult, group_jobs
+from orbitsplit.experiment.analysis.report.targets import Target
+from orbitsplit.experiment.analysis.report.verdicts import build_job_verdict_table, format_verdict
 from orbitsplit.scenario.conversion import convert_scenario
 from orbitsplit.simulation.world import build_world
 

@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from orbitsplit.experiment.report.sweep_jobs import JobResult, group_jobs
+from orbitsplit.experiment.analysis.report.sweep_jobs import JobResult, group_jobs
 
 
 def test_variants_that_set_only_seeds_are_pooled():

@@ -7,16 +7,16 @@ from pathlib import Path
 import pytest
 
 from orbitsplit import run_sweep
-from orbitsplit.experiment.output_directory import lock_directory
-from orbitsplit.experiment.report import write_report
-from orbitsplit.experiment.report.charts import use_report_style
-from orbitsplit.experiment.report.sweep_charts import (
+from orbitsplit.experiment.analysis.report import write_report
+from orbitsplit.experiment.analysis.report.charts import use_report_style
+from orbitsplit.experiment.analysis.report.sweep_charts import (
     choose_styles,
     compute_band,
     plot_bands_by_time,
     plot_time_to_target,
 )
-from orbitsplit.experiment.report.sweep_jobs import JobGroup, JobResult, group_jobs
+from orbitsplit.experiment.analysis.report.sweep_jobs import JobGroup, JobResult, group_jobs
+from orbitsplit.experiment.job.output_directory import lock_directory
 
 
 def create_job(state="reached", target_time_s=None, curve=(), **settings):

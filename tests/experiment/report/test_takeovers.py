@@ -2,7 +2,7 @@
 
 import pytest
 
-from orbitsplit.experiment.takeovers import list_takeovers, list_terms
+from orbitsplit.experiment.job.takeovers import list_takeovers, list_terms
 from orbitsplit.records import events
 from orbitsplit.units import NEVER_US, SECOND_US
 

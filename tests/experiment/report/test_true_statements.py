@@ -13,12 +13,12 @@ from tests.experiment.report.test_interaction import (
 )
 
 from orbitsplit import load_run
-from orbitsplit.experiment.report import write_report
-from orbitsplit.experiment.report.page import Cell, Page, Table, write_page
-from orbitsplit.experiment.report.verdicts import build_job_verdict_table
-from orbitsplit.experiment.report.world_map import plot_map
-from orbitsplit.experiment.saved_verdict import save_verdict
-from orbitsplit.experiment.watch.pages import build_live_page
+from orbitsplit.experiment.analysis.report import write_report
+from orbitsplit.experiment.analysis.report.page import Cell, Page, Table, write_page
+from orbitsplit.experiment.analysis.report.verdicts import build_job_verdict_table
+from orbitsplit.experiment.analysis.report.world_map import plot_map
+from orbitsplit.experiment.analysis.watch.pages import build_live_page
+from orbitsplit.experiment.job.saved_verdict import save_verdict
 from orbitsplit.records.events import FaultFired
 from orbitsplit.records.log import encode_frame
 from orbitsplit.units import SECOND_US

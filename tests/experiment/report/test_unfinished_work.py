@@ -3,8 +3,8 @@
 import pytest
 
 from orbitsplit import run_job
+from orbitsplit.experiment.analysis.report.job_overview import format_quantities
 from orbitsplit.experiment.measures import compute_measures
-from orbitsplit.experiment.report.job_overview import format_quantities
 from orbitsplit.records import events
 from orbitsplit.units import to_seconds
 

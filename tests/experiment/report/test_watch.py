@@ -15,9 +15,9 @@ import pytest
 
 from orbitsplit import read_status
 from orbitsplit.errors import InputError
-from orbitsplit.experiment.output_directory import lock_directory
-from orbitsplit.experiment.watch.samples import sample_metrics
-from orbitsplit.experiment.watch.server import WatchServer
+from orbitsplit.experiment.analysis.watch.samples import sample_metrics
+from orbitsplit.experiment.analysis.watch.server import WatchServer
+from orbitsplit.experiment.job.output_directory import lock_directory
 
 COMMAND = [sys.executable, "-m", "orbitsplit"]
 

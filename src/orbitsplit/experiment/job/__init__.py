@@ -1,1 +1,1 @@
-"""One job: its coordinator, evaluator and result files."""
+"""One job: its coordinator, its evaluator, its directory and every way to continue it."""

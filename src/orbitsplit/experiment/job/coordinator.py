@@ -13,10 +13,6 @@ from typing import Any
 import msgspec
 
 from orbitsplit.backends.assignment import Assignment
-from orbitsplit.backends.cluster.agent_pool import AgentGroup
-from orbitsplit.backends.cluster.machines import ClusterSpawner
-from orbitsplit.backends.cluster.pool_list import PoolAccess
-from orbitsplit.backends.cluster.remote_pools import RemotePools, prepare_remote_pools
 from orbitsplit.backends.discarded_versions import delete_discarded_versions
 from orbitsplit.backends.forking import map_in_children
 from orbitsplit.backends.host_files import RunFiles
@@ -27,6 +23,10 @@ from orbitsplit.backends.node_disk import compact_disks
 from orbitsplit.backends.pooled_backend import PooledBackend
 from orbitsplit.backends.process_backend import ProcessBackend
 from orbitsplit.backends.recovery import list_satellite_disks, read_versions
+from orbitsplit.backends.remote.agent_pool import AgentGroup
+from orbitsplit.backends.remote.machines import ClusterSpawner
+from orbitsplit.backends.remote.pool_list import PoolAccess
+from orbitsplit.backends.remote.remote_pools import RemotePools, prepare_remote_pools
 from orbitsplit.backends.spawner import ForkSpawner
 from orbitsplit.backends.speculation.speculator import Speculator
 from orbitsplit.backends.standing_hosts import StandingSpawner
@@ -40,23 +40,23 @@ from orbitsplit.errors import (
     RestartError,
     is_caused_by_full_disk,
 )
-from orbitsplit.experiment.continuation.backup import release_rewound_records
-from orbitsplit.experiment.continuation.inspection import (
+from orbitsplit.experiment.job.central import train_centrally
+from orbitsplit.experiment.job.checkpoint_retention import select_start_points
+from orbitsplit.experiment.job.checkpoint_store import CheckpointStore, format_checkpoint_name
+from orbitsplit.experiment.job.checkpointer import Checkpointer
+from orbitsplit.experiment.job.continuation.backup import release_rewound_records
+from orbitsplit.experiment.job.continuation.inspection import (
     check_resolved_inputs,
     find_model_difference,
 )
-from orbitsplit.experiment.continuation.replay import (
+from orbitsplit.experiment.job.continuation.replay import (
     ForkError,
     StartPoint,
     has_resumed_cold,
     prepare_resume,
     read_replay_failure,
 )
-from orbitsplit.experiment.continuation.rewind import read_source_info
-from orbitsplit.experiment.job.central import train_centrally
-from orbitsplit.experiment.job.checkpoint_retention import select_start_points
-from orbitsplit.experiment.job.checkpoint_store import CheckpointStore, format_checkpoint_name
-from orbitsplit.experiment.job.checkpointer import Checkpointer
+from orbitsplit.experiment.job.continuation.rewind import read_source_info
 from orbitsplit.experiment.job.durability import LogSyncer
 from orbitsplit.experiment.job.evaluator import count_evaluators
 from orbitsplit.experiment.job.final_check import repeat_first_computations
@@ -65,6 +65,8 @@ from orbitsplit.experiment.job.final_records import (
     read_fixed_files,
     restore_fixed_files,
 )
+from orbitsplit.experiment.job.formulas import summarize_formulas
+from orbitsplit.experiment.job.migration.boundary import describe_start, migrate_job
 from orbitsplit.experiment.job.prefetcher import PlanPrefetcher
 from orbitsplit.experiment.job.results import Results
 from orbitsplit.experiment.job.status import describe_status
@@ -74,8 +76,6 @@ from orbitsplit.experiment.job.summary import (
     record_arrivals,
     summarize_job,
 )
-from orbitsplit.experiment.migration.boundary import describe_start, migrate_job
-from orbitsplit.experiment.migration.formulas import summarize_formulas
 from orbitsplit.protocol.observations import PayloadCreated, VersionPublished
 from orbitsplit.protocol.stored import Reader, StoredVersion
 from orbitsplit.records.checksums import (

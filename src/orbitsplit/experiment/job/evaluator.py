@@ -13,14 +13,13 @@ from orbitsplit.backends.forking import fork_child, kill_child, map_in_children
 from orbitsplit.backends.transport import Connection, Poller
 from orbitsplit.data.holdings import list_holdings
 from orbitsplit.errors import JobError
-from orbitsplit.experiment.capacity import MAX_NODE_PROCESS_COUNT
 from orbitsplit.learning.layout import FloatArray, Tensors
 from orbitsplit.learning.learner import Evaluation
 from orbitsplit.records.files import format_version_stem
 from orbitsplit.records.local_tensors import read_local_tensors
 from orbitsplit.records.run import Run
 from orbitsplit.simulation.world import World
-from orbitsplit.system_limits import count_cores
+from orbitsplit.system_limits import MAX_NODE_PROCESS_COUNT, count_cores
 
 POLL_INTERVAL_S = 0.25
 MAX_ATTEMPT_COUNT = 10

@@ -13,14 +13,13 @@ import numpy as np
 from orbitsplit.backends.recovery import install_frozen_part, write_version
 from orbitsplit.data.targets import find_exempt_labels
 from orbitsplit.errors import InputError, JobError
-from orbitsplit.experiment.history_totals import sum_history
 from orbitsplit.experiment.job.evaluation_list import EvaluationList
 from orbitsplit.experiment.job.evaluator import Evaluator
+from orbitsplit.experiment.job.history_totals import list_uploaded_bytes, sum_history
 from orbitsplit.experiment.job.metrics_file import MetricsFile
+from orbitsplit.experiment.job.privacy_budget import compute_budget, count_releases
 from orbitsplit.experiment.job.stop_rule import StopRule
-from orbitsplit.experiment.measures import list_uploaded_bytes
-from orbitsplit.experiment.privacy_budget import compute_budget, count_releases
-from orbitsplit.experiment.tensorboard import open_metric_writer
+from orbitsplit.experiment.job.tensorboard import open_metric_writer
 from orbitsplit.learning.learner import Evaluation
 from orbitsplit.learning.training.work import count_relay_work
 from orbitsplit.protocol.consensus.record import compute_digest, decode_manifest

@@ -18,7 +18,7 @@ from orbitsplit.data.split_samples import sample_splits
 from orbitsplit.data.targets import get_stop_split
 from orbitsplit.experiment.job.resolved_inputs import DIGESTS_KEY, hash_resolved_inputs
 from orbitsplit.experiment.job.results import Results
-from orbitsplit.experiment.training_period import (
+from orbitsplit.experiment.job.training_period import (
     compute_max_commit_gap_s,
     list_depletions,
     summarize_depletions,

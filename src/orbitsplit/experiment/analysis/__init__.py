@@ -1,0 +1,1 @@
+"""What users read: the dry run, the report and the live pages."""

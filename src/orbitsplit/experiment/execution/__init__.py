@@ -1,0 +1,1 @@
+"""Runs tasks on this machine, within its processes, cores and memory."""

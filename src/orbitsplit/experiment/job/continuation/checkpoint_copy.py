@@ -1,0 +1,599 @@
+"""The copy of a job's last checkpoint that outlives the machine which runs the job.
+
+It is not a run, because it has no `nodes/`. Logs and versions only grow, so each byte travels once.
+A `.state` file has the checkpoint's own files, and says how much of the others it covers. Those are in
+a tree of ordinary files on a cluster's launcher, and in immutable increments in a joined sweep.
+"""
+
+import contextlib
+import itertools
+import os
+import shutil
+import uuid
+import zlib
+from collections.abc import Callable, Collection, Iterator, Mapping
+from pathlib import Path
+from typing import Generic, TypeVar
+
+import msgspec
+from msgspec.structs import replace
+
+from orbitsplit.backends.host_files import LogFiles
+from orbitsplit.backends.recovery import extract_checkpoint_disks
+from orbitsplit.backends.remote.archive import Archive, compress_content, unpack_files
+from orbitsplit.errors import InputError, JobError, RestartError
+from orbitsplit.experiment.job.checkpoint_retention import select_start_points
+from orbitsplit.experiment.job.checkpoint_store import Checkpoint, CheckpointStore
+from orbitsplit.experiment.job.continuation.backup import copy_log_prefixes
+from orbitsplit.experiment.job.continuation.installation import create_staging_directory
+from orbitsplit.experiment.job.continuation.received_records import accept_staged_records
+from orbitsplit.experiment.job.continuation.replay import has_resumed_cold
+from orbitsplit.experiment.job.output_directory import copy_settings, write_json
+from orbitsplit.records import layout
+from orbitsplit.records.checksums import (
+    RecordChecker,
+    append_checksums,
+    format_checksums,
+    hash_bytes,
+    list_version_names,
+    read_checksums,
+)
+from orbitsplit.records.clock import Clock
+from orbitsplit.records.files import (
+    FORMAT_VERSION,
+    link_or_copy_file,
+    sync_directory,
+    sync_paths,
+    write_atomically,
+)
+from orbitsplit.records.layout import find_last_checkpoint
+from orbitsplit.records.log import decode_rows, has_intact_frames
+from orbitsplit.records.ownership import list_entries, remove_entries
+from orbitsplit.records.permissions import create_shared_directory
+from orbitsplit.records.run import Run
+from orbitsplit.simulation.state_files import (
+    decode_checked,
+    has_valid_checksum,
+    read_blob_file,
+    read_checked,
+)
+
+_DAMAGE_ERRORS = (msgspec.DecodeError, UnicodeDecodeError, zlib.error, FileNotFoundError, KeyError)
+_OPTIONAL_NAMES = (layout.REPLAY_FAILURE_FILE, layout.MIGRATED_SUM_FILE)
+# A blob that has lasted for this many versions, as a frozen model's archive does, is sent no more.
+_LASTING_VERSION_COUNT = 16
+_BLOB_AGE_PREFIX = "since:"
+_Addition = TypeVar("_Addition")
+
+
+class CheckpointUpdate(msgspec.Struct, Generic[_Addition]):
+    name: str
+    # What the copy holds with this update: each file's length and, under `VERSION_DIRECTORY`, the
+    # number of versions. `_BLOB_AGE_PREFIX` and a blob of the state give that number when it appeared.
+    byte_counts: dict[str, int]
+    additions: dict[str, _Addition]  # to those files
+    checksums: dict[str, str]  # of the records among them
+    state: bytes  # an encoded `Archive` of the checkpoint's own files
+
+
+class _Base(msgspec.Struct):
+    """A checkpoint of the job's own records. The increments lack what it covers."""
+
+    name: str
+    manifest: bytes
+
+
+class SavedState(msgspec.Struct):
+    increment_names: list[str]
+    state: bytes
+    byte_counts: dict[str, int] = {}
+    base: _Base | None = None
+    tree_name: str = ""
+    checksum: int | None = None  # Formats before 6, which had no tree, lack it.
+
+    @classmethod
+    def load(cls, path: Path) -> "SavedState":
+        """Raise one of `_DAMAGE_ERRORS` if the file is damaged."""
+        saved = msgspec.msgpack.decode(path.read_bytes(), type=cls)
+        is_checked = saved.tree_name or saved.checksum is not None
+        if is_checked and saved.checksum != saved._compute_checksum():
+            raise msgspec.DecodeError(f"{path.name} fails its CRC-32 check")
+        return saved
+
+    def encode(self) -> bytes:
+        return msgspec.msgpack.encode(replace(self, checksum=self._compute_checksum()))
+
+    def _compute_checksum(self) -> int:
+        fields = msgspec.msgpack.encode(replace(self, state=b"", checksum=None))
+        return zlib.crc32(self.state, zlib.crc32(fields))
+
+    def read_file(self, name: str) -> bytes:
+        return zlib.decompress(msgspec.msgpack.decode(self.state, type=dict[str, memoryview])[name])
+
+    def read_checkpoint(self, name: str) -> Checkpoint:
+        checkpoint: Checkpoint = decode_checked(
+            self.read_file(_format_manifest_name(name)), Checkpoint
+        )
+        return checkpoint
+
+    def list_needed_names(self, checkpoint_name: str) -> list[str]:
+        """Return the files of the tree that a restore reads. It has earlier checkpoints too."""
+        paths = set(self.read_checkpoint(checkpoint_name).list_paths())
+        return [
+            name
+            for name in list_copied_names(self.byte_counts)
+            if name in paths or not name.startswith(f"{layout.CHECKPOINT_DIRECTORY}/")
+        ]
+
+
+def list_copied_names(byte_counts: Mapping[str, int]) -> list[str]:
+    """Return the files that `byte_counts` covers. A version need not have its sum."""
+    numbers = range(byte_counts.get(layout.VERSION_DIRECTORY, 0))
+    return [
+        *(name for name in byte_counts if not _is_counter(name)),
+        *itertools.chain.from_iterable(map(list_version_names, numbers)),
+    ]
+
+
+def omit_files(byte_counts: Mapping[str, int], names: Collection[str]) -> dict[str, int]:
+    """Return `byte_counts` without the files `names`, and without the versions from the first of them."""
+    numbers = range(byte_counts.get(layout.VERSION_DIRECTORY, 0))
+    kept_numbers = itertools.takewhile(
+        lambda number: not any(name in names for name in list_version_names(number)), numbers
+    )
+    kept = {name: count for name, count in byte_counts.items() if name not in names}
+    return kept | {layout.VERSION_DIRECTORY: len(list(kept_numbers))}
+
+
+def is_appended(name: str) -> bool:
+    """Return whether the file grows. The others of a copy are written once."""
+    return name.endswith(".log") or name == layout.PARTIAL_CONTACTS_FILE
+
+
+def pack_checkpoint(
+    directory: Path, byte_counts: Mapping[str, int], saved_name: str = ""
+) -> CheckpointUpdate[bytes] | None:
+    """Return `read_update` with the compressed bytes of each addition."""
+    return read_update(
+        directory, byte_counts, saved_name, lambda _, __, content: compress_content(content)
+    )
+
+
+def link_checkpoint(source: Path, run_directory: Path, first_name: str) -> str:
+    """Give `run_directory` a copy of the last intact checkpoint in `source`, and return its name.
+
+    Return no text if that precedes `first_name`. `source` is an ended attempt on the same disk.
+    """
+    update = read_update(source, {}, get_preceding_name(first_name), lambda *_: None, True)
+    if update is None:
+        return ""
+    tree = run_directory / layout.CHECKPOINT_COPY_DIRECTORY / uuid.uuid4().hex
+    _copy_records(source, tree, list_copied_names(update.byte_counts), update.byte_counts)
+    saved = SavedState([], update.state, update.byte_counts, tree_name=tree.name)
+    write_atomically(tree.with_name(update.name + layout.CHECKPOINT_COPY_SUFFIX), saved.encode())
+    return update.name
+
+
+def get_preceding_name(name: str) -> str:
+    """Return the `saved_name` after which checkpoint `name` is the first."""
+    return name and f"{int(name) - 1:0{len(name)}d}"
+
+
+def read_update(
+    directory: Path,
+    byte_counts: Mapping[str, int],
+    saved_name: str,
+    convert_addition: Callable[[str, int, bytes], _Addition],
+    has_start_points: bool = False,
+) -> CheckpointUpdate[_Addition] | None:
+    """Return the last usable checkpoint after `saved_name`, without the first `byte_counts` of each file.
+
+    `convert_addition` gets a file's name, an offset and the checked bytes from there. With
+    `has_start_points`, the additions include the earlier checkpoints that the result will have.
+    """
+    for name, checkpoint in _list_usable_checkpoints(directory, saved_name):
+        update = CheckpointUpdate[_Addition](name, {}, {}, {}, b"")
+        # A file that the update needs may be damaged, or be deleted meanwhile.
+        with contextlib.suppress(InputError, JobError, OSError, ValueError, msgspec.DecodeError):
+            _fill_update(
+                update, directory, byte_counts, checkpoint, convert_addition, has_start_points
+            )
+            return update
+    return None
+
+
+def _list_usable_checkpoints(directory: Path, saved_name: str) -> Iterator[tuple[str, Checkpoint]]:
+    """Yield the last first. One that is incomplete, or is no start for an extended job, is omitted."""
+    with contextlib.suppress(FileNotFoundError):
+        names = filter(str.isdigit, os.listdir(directory / layout.CHECKPOINT_DIRECTORY))
+        for name in sorted((name for name in names if name > saved_name), reverse=True):
+            with contextlib.suppress(InputError, JobError, OSError):
+                checkpoint: Checkpoint = read_checked(
+                    LogFiles(directory, 0), _format_manifest_name(name), Checkpoint
+                )
+                if not (checkpoint.is_stopped or _is_undone(directory, checkpoint)):
+                    yield name, checkpoint
+
+
+def _fill_update(
+    update: CheckpointUpdate[_Addition],
+    directory: Path,
+    byte_counts: Mapping[str, int],
+    checkpoint: Checkpoint,
+    convert_addition: Callable[[str, int, bytes], _Addition],
+    has_start_points: bool,
+) -> None:
+    def add_content(path: str, content: bytes, offset: int = 0) -> int:
+        update.additions[path] = convert_addition(path, offset, content)
+        return offset + len(content)
+
+    def add_record(path: str) -> int:
+        content = (directory / path).read_bytes()
+        if not checker.matches_checksum(path, digest := hash_bytes(content)):
+            raise JobError(f"{path} differs from its checksum")
+        update.checksums[path] = digest
+        return add_content(path, content)
+
+    whole_paths = _list_whole_files(directory)
+    checker = RecordChecker(directory)  # After the listing, so that it has each file's line.
+    sizes = {key: size for key, size in byte_counts.items() if not key.startswith(_BLOB_AGE_PREFIX)}
+    sizes |= _count_covered_bytes(checkpoint)
+    for path, size in checkpoint.log_byte_counts.items():
+        if size != byte_counts.get(path):
+            start = byte_counts.get(path, 0)
+            add_content(path, _read_frames(directory / path, start, size), start)
+    with contextlib.suppress(FileNotFoundError):  # It is a cache, which a restore checks.
+        start = sizes.get(path := layout.PARTIAL_CONTACTS_FILE, 0)
+        if content := _read_range(directory / path, start, checkpoint.contact_position.byte_count):
+            sizes[path] = add_content(path, content, start)
+    for path in whole_paths:
+        if path not in sizes:
+            sizes[path] = add_record(path)
+    for path in _list_start_point_files(directory, checkpoint) if has_start_points else ():
+        if path not in sizes:
+            with contextlib.suppress(JobError, FileNotFoundError):  # Those are optional.
+                sizes[path] = add_content(path, _read_state_file(directory, path))
+    for path in set(checkpoint.list_blob_names()) - sizes.keys():
+        first_count = byte_counts.get(_BLOB_AGE_PREFIX + path, checkpoint.version_count)
+        if checkpoint.version_count - first_count >= _LASTING_VERSION_COUNT:
+            sizes[path] = add_content(path, _read_state_file(directory, path))
+        else:
+            sizes[_BLOB_AGE_PREFIX + path] = first_count
+    numbers = range(byte_counts.get(layout.VERSION_DIRECTORY, 0), checkpoint.version_count)
+    for path in itertools.chain.from_iterable(map(checker.list_version_files, numbers)):
+        add_record(path)
+    state: Archive = {
+        path: compress_content(_read_state_file(directory, path))
+        for path in checkpoint.list_paths()
+        if path not in sizes
+    }
+    for path in (layout.CLOCK_FILE, layout.MACHINE_FILE):  # A cold start needs the first.
+        if path == layout.CLOCK_FILE or (directory / path).exists():
+            msgspec.json.decode(content := (directory / path).read_bytes())
+            if path == layout.MACHINE_FILE and checker.hash_record(path) != hash_bytes(content):
+                raise JobError(f"{path} differs from its checksum")
+            state[path] = compress_content(content)
+    update.byte_counts, update.state = sizes, msgspec.msgpack.encode(state)
+
+
+def _list_start_point_files(directory: Path, last: Checkpoint) -> set[str]:
+    earlier = [
+        item for _, item in _list_usable_checkpoints(directory, "") if item.time_us < last.time_us
+    ]
+    start_points = select_start_points([*reversed(earlier), last])[:-1]
+    return {path for item in start_points for path in item.list_paths() if not is_appended(path)}
+
+
+def _is_counter(key: str) -> bool:
+    return key == layout.VERSION_DIRECTORY or key.startswith(_BLOB_AGE_PREFIX)
+
+
+def _count_covered_bytes(checkpoint: Checkpoint) -> dict[str, int]:
+    return checkpoint.log_byte_counts | {layout.VERSION_DIRECTORY: checkpoint.version_count}
+
+
+class CheckpointCopy:
+    """Saves the updates of one job as increments. Those of another attempt replace all earlier ones.
+
+    No file is changed in place, so copies can share them as hard links.
+    """
+
+    def __init__(self, run_directory: Path) -> None:
+        self._directory = run_directory / layout.CHECKPOINT_COPY_DIRECTORY
+        self.name = find_last_checkpoint(run_directory)
+        self._attempt_id = ""
+        self._manifest = b""
+        self._base: _Base | None = None
+        self._byte_counts: dict[str, int] = {}
+        self._increment_names: list[str] = []
+
+    def import_copy(self, source_directory: Path) -> None:
+        """Replace this copy by that of another run directory, whose writer may still be running.
+
+        Raise FileNotFoundError if that has none, or if its writer deletes a file first.
+        """
+        if (path := _find_state_path(source_directory)) is None:
+            raise FileNotFoundError(f"{source_directory} has no copy of a checkpoint")
+        saved = SavedState.load(path)
+        self._directory.mkdir(parents=True, exist_ok=True)
+        targets = [self._directory / name for name in saved.increment_names]
+        for target in targets:
+            link_or_copy_file(path.with_name(target.name), target)
+        sync_paths(targets)
+        self._write_state(path.stem, saved)
+        self._attempt_id = ""
+
+    def start_from_records(self, run_directory: Path) -> None:
+        """Have this empty copy omit what the run's last checkpoint covers.
+
+        It can then be restored only in a directory with those records.
+        """
+        for name, checkpoint in _list_usable_checkpoints(run_directory, ""):
+            self.name, self._byte_counts = name, _count_covered_bytes(checkpoint)
+            self._manifest = (run_directory / _format_manifest_name(name)).read_bytes()
+            self._base = _Base(name, self._manifest)
+            return
+
+    def copy_last_checkpoint(
+        self, attempt_id: str, run_directory: Path, prepare_update: Callable[[], bool]
+    ) -> None:
+        """Save the next update of a job on this machine, if `prepare_update` then returns True.
+
+        It adds to another attempt's increments if this one has started from their checkpoint.
+        """
+        is_continued = attempt_id == self._attempt_id or self._has_checkpoint(run_directory)
+        byte_counts = self._byte_counts if is_continued else {}
+        update = pack_checkpoint(run_directory, byte_counts, self.name)
+        if not (update and prepare_update()):
+            return
+        names = [*(self._increment_names if byte_counts else []), uuid.uuid4().hex]
+        for directory in (self._directory.parent, self._directory):
+            create_shared_directory(directory)
+        lines = {layout.CHECKSUM_FILE: compress_content(format_checksums(update.checksums))}
+        increment = msgspec.msgpack.encode(update.additions | lines)
+        write_atomically(self._directory / names[-1], increment, sync=True)
+        base = self._base if byte_counts else None
+        self._write_state(update.name, SavedState(names, update.state, update.byte_counts, base))
+        self._attempt_id = attempt_id
+
+    def _has_checkpoint(self, run_directory: Path) -> bool:
+        with contextlib.suppress(FileNotFoundError):
+            return (run_directory / _format_manifest_name(self.name)).read_bytes() == self._manifest
+        return False
+
+    def _write_state(self, checkpoint_name: str, saved: SavedState) -> None:
+        manifest = saved.read_file(_format_manifest_name(checkpoint_name))
+        state_name = f"{checkpoint_name}{layout.CHECKPOINT_COPY_SUFFIX}"
+        write_atomically(self._directory / state_name, saved.encode(), sync=True)
+        for parent in self._directory.parents[:2]:
+            sync_directory(parent)
+        self.name, self._manifest, self._base = checkpoint_name, manifest, saved.base
+        self._byte_counts, self._increment_names = saved.byte_counts, saved.increment_names
+        for name in set(os.listdir(self._directory)) - {state_name, *saved.increment_names}:
+            if (self._directory / name).is_file():
+                (self._directory / name).unlink()
+
+
+def has_all_increments(run_directory: Path) -> bool:
+    """Return whether it has a copy with every file. Its writer may replace that meanwhile."""
+    while path := _find_state_path(run_directory):
+        with contextlib.suppress(*_DAMAGE_ERRORS):
+            saved = SavedState.load(path)
+            if set(os.listdir(path.parent)).issuperset(saved.increment_names):
+                return True
+        if _find_state_path(run_directory) == path:
+            break
+    return False
+
+
+def read_saved_state(run_directory: Path) -> tuple[Path, SavedState] | None:
+    """Return the copy's state and its path, or None if that is absent or damaged."""
+    if path := _find_state_path(run_directory):
+        with contextlib.suppress(*_DAMAGE_ERRORS):
+            saved = SavedState.load(path)
+            saved.read_checkpoint(path.stem)
+            return path, saved
+    return None
+
+
+def count_copied_versions(run_directory: Path) -> int:
+    """Return the number of versions in the checkpoint's copy, or 0 if it is absent or damaged."""
+    found = read_saved_state(run_directory)
+    return found[1].read_checkpoint(found[0].stem).version_count if found else 0
+
+
+def restore_checkpoint_copy(run_directory: Path) -> None:
+    """Replace the run's records by those of its checkpoint's copy, if it has one.
+
+    If that is damaged, the copy's last intact checkpoint takes its place. A copy without one, or of
+    another build, is deleted, and the run's own records stay.
+    """
+    if (state_path := _find_state_path(run_directory)) is None:
+        return
+    for unpack_checkpoint in (_unpack_copy, _unpack_start_point):
+        store = CheckpointStore(staging := create_staging_directory(run_directory))
+        with contextlib.suppress(*_DAMAGE_ERRORS, InputError, JobError):
+            unpack_checkpoint(state_path, staging)
+            _restore_merged_payloads(staging)
+            store.load_checkpoints()
+            if store.checkpoints:
+                extract_checkpoint_disks(staging, staging)  # They replace the run's own disks.
+                break
+    else:
+        store.checkpoints = []
+    if store.checkpoints:
+        with contextlib.suppress(RestartError):
+            accept_staged_records(run_directory)
+    remove_entries(run_directory, [layout.STAGING_DIRECTORY, layout.CHECKPOINT_COPY_DIRECTORY])
+
+
+def stage_former_copy(run_directory: Path) -> Path | None:
+    """Unpack the checkpoint's copy and return its directory, if it is intact and of an earlier format."""
+    if state_path := _find_state_path(run_directory):
+        try:
+            saved = SavedState.load(state_path)
+            first_increment = state_path.with_name(saved.increment_names[0]).read_bytes()
+            files = msgspec.msgpack.decode(first_increment, type=dict[str, memoryview])
+            info = msgspec.json.decode(zlib.decompress(files[layout.RUN_FILE]))
+            if info["format_version"] < FORMAT_VERSION:
+                _unpack_copy(state_path, staging := create_staging_directory(run_directory))
+                _complete_unpacked_copy(run_directory, staging)
+                return staging
+        except (*_DAMAGE_ERRORS, LookupError):
+            remove_entries(run_directory, [layout.STAGING_DIRECTORY])
+    return None
+
+
+def unpack_readable_copy(run_directory: Path, directory: Path) -> bool:
+    """Make `directory` a run of the checkpoint's copy. Return False if there is no copy.
+
+    The launcher may replace or delete the copy meanwhile.
+    """
+    while state_path := _find_state_path(run_directory):
+        shutil.rmtree(directory, ignore_errors=True)
+        directory.mkdir()
+        try:
+            saved = _unpack_copy(state_path, directory)
+            _restore_merged_payloads(directory)
+            if saved.tree_name:  # An increment's archive has checksums of its own.
+                last = saved.read_checkpoint(state_path.stem)
+                if name := RecordChecker(directory).find_defect(
+                    last.log_byte_counts, last.version_count
+                ):
+                    raise JobError(f"it lacks an intact {name}")
+        except (*_DAMAGE_ERRORS, InputError, JobError) as error:
+            if _find_state_path(run_directory) == state_path:
+                raise InputError(f"{state_path.parent} is damaged: {error}") from error
+        else:
+            _complete_unpacked_copy(run_directory, directory)
+            return True
+    return False
+
+
+def _complete_unpacked_copy(run_directory: Path, directory: Path) -> None:
+    """Add the files that a reader needs to `directory`, which has the run's unpacked copy."""
+    copy_settings(run_directory, directory)
+    write_json(directory / layout.UNPACKED_COPY_FILE, {"format_version": FORMAT_VERSION})
+
+
+def _is_undone(directory: Path, checkpoint: Checkpoint) -> bool:
+    """Return whether a continuation returns to the time before a fault that `checkpoint` follows."""
+    if not checkpoint.has_unplanned_faults:
+        return False
+    path, byte_count = directory / layout.EVENT_LOG, checkpoint.log_byte_counts[layout.EVENT_LOG]
+    return not has_resumed_cold(decode_rows(path, _read_frames(path, 0, byte_count)))
+
+
+def _format_manifest_name(checkpoint_name: str) -> str:
+    return f"{layout.CHECKPOINT_DIRECTORY}/{checkpoint_name}/{layout.CHECKPOINT_MANIFEST_FILE}"
+
+
+def _find_state_path(run_directory: Path) -> Path | None:
+    pattern = f"{layout.CHECKPOINT_COPY_DIRECTORY}/*{layout.CHECKPOINT_COPY_SUFFIX}"
+    return max(run_directory.glob(pattern), default=None)
+
+
+def _unpack_copy(state_path: Path, directory: Path) -> SavedState:
+    saved = SavedState.load(state_path)
+    if saved.base:
+        _copy_base(saved.base, state_path.parents[2], directory)
+    if saved.tree_name:
+        names = saved.list_needed_names(state_path.stem)
+        _copy_records(state_path.with_name(saved.tree_name), directory, names, saved.byte_counts)
+    for name in saved.increment_names:
+        _append_files(directory, state_path.with_name(name).read_bytes())
+    _append_files(directory, saved.state)
+    return saved
+
+
+def _unpack_start_point(state_path: Path, directory: Path) -> None:
+    """Copy the last intact checkpoint of a launcher's tree, if it has one. It needs no saved state."""
+    for path in state_path.parent.glob(f"*/{layout.RUN_FILE}"):
+        (store := CheckpointStore(tree := path.parent)).load_checkpoints()
+        for checkpoint in store.checkpoints[-1:]:
+            byte_counts = _count_covered_bytes(checkpoint)
+            names = {*list_copied_names(byte_counts), *checkpoint.list_paths()}
+            _copy_records(tree, directory, [*names, *_list_whole_files(tree)], byte_counts)
+            (directory / layout.CLOCK_FILE).write_bytes(Clock(int(state_path.stem)).encode())
+            with contextlib.suppress(FileNotFoundError):
+                shutil.copy(state_path.parents[2] / layout.MACHINE_FILE, directory)
+            return
+
+
+def _copy_base(base: _Base, run_directory: Path, directory: Path) -> None:
+    if (run_directory / _format_manifest_name(base.name)).read_bytes() != base.manifest:
+        raise FileNotFoundError(f"{run_directory} has another checkpoint {base.name}")
+    checkpoint: Checkpoint = decode_checked(base.manifest, Checkpoint)
+    byte_counts = _count_covered_bytes(checkpoint)
+    _copy_records(run_directory, directory, list_copied_names(byte_counts), byte_counts)
+
+
+def _copy_records(
+    source: Path, directory: Path, names: list[str], byte_counts: Mapping[str, int]
+) -> None:
+    """Copy the first `byte_counts` of the files that grow, and link the others with their checksums."""
+    for parent in {layout.VERSION_DIRECTORY, layout.AUDIT_DIRECTORY, *map(os.path.dirname, names)}:
+        (directory / parent).mkdir(parents=True, exist_ok=True)
+    for name in names:
+        if is_appended(name):
+            root = layout.find_record_root(source, name)
+            copy_log_prefixes(root, directory, {name: byte_counts[name]})
+        elif (source / name).exists():
+            link_or_copy_file(source / name, directory / name)
+    checksums = read_checksums(source)
+    append_checksums(directory, {name: checksums[name] for name in names if name in checksums})
+
+
+def _restore_merged_payloads(directory: Path) -> None:
+    """A commit can replace the file of a contribution's id after it was copied."""
+    if not (directory / layout.PAYLOAD_DIGEST_DIRECTORY).exists():
+        return
+    checksums, replaced = read_checksums(directory), dict[str, str]()
+    for manifest in Run(directory).manifests:
+        for entry in manifest["contributions"]:
+            name = f"{layout.PAYLOAD_DIGEST_DIRECTORY}/{entry['payload_digest']}.safetensors"
+            if (directory / name).exists():
+                id_name = f"{layout.PAYLOAD_DIRECTORY}/{entry['id']}.safetensors"
+                (directory / id_name).unlink(missing_ok=True)  # It may be a link into the copy.
+                shutil.copyfile(directory / name, directory / id_name)
+                replaced |= {id_name: checksums[name]} if name in checksums else {}
+    if replaced:
+        append_checksums(directory, replaced)
+
+
+def _list_whole_files(directory: Path) -> list[str]:
+    """Return the files, other than versions, that are written at once and so are copied once."""
+    payload_names = list_entries(directory, layout.PAYLOAD_DIRECTORY).own
+    return [
+        layout.RUN_FILE,
+        *(name for name in _OPTIONAL_NAMES if (directory / name).exists()),
+        *(name for name in payload_names if not os.path.basename(name).startswith(".")),
+    ]
+
+
+def _read_frames(path: Path, start: int, stop: int) -> bytes:
+    content = _read_range(path, start, stop)
+    if stop < start or not has_intact_frames(content, stop - start):
+        raise JobError(f"{path} lacks valid frames from byte {start} to byte {stop}")
+    return content
+
+
+def _read_range(path: Path, start: int, stop: int) -> bytes:
+    with path.open("rb") as stream:
+        stream.seek(start)
+        return stream.read(max(stop - start, 0))
+
+
+def _read_state_file(directory: Path, name: str) -> bytes:
+    """Return a checkpoint's file or blob. Raise JobError if it is damaged."""
+    if not has_valid_checksum(content := (directory / name).read_bytes()):
+        if os.path.dirname(name) != layout.CHECKPOINT_BLOB_DIRECTORY:
+            raise JobError(f"{name} fails its CRC-32 check")
+        read_blob_file(LogFiles(directory, 0), bytes.fromhex(os.path.basename(name)))  # a large one
+    return content
+
+
+def _append_files(directory: Path, encoded_archive: bytes) -> None:
+    files = msgspec.msgpack.decode(encoded_archive, type=Archive)
+    parents: Archive = {os.path.dirname(name): None for name in files}
+    unpack_files(directory, parents | files, mode="ab")
