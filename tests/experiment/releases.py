@@ -1,12 +1,13 @@
 """Directories that earlier releases wrote for `format-1/scenario.toml`, and their continuation.
 
 Release 5a3c2b2 wrote those in `format-1/`, cdc722c those in `format-2/`, 8374605 those in
-`format-3/`, 15c6c52e those in `format-4/`, and ce4b07bf those in `format-5/`: `finished`, `interrupted` (at version 2; from format 3
+`format-3/`, 15c6c52e those in `format-4/`, ce4b07bf those in `format-5/`, and a5a638b3 those in
+`format-6/`: `finished`, `interrupted` (at version 2; from format 3
 with a checkpoint), `central` (finished) and `sweep` (finished, with the job `seed-1`). `buffers`, `tied` and
 `plugins` are the jobs of `migration_study/`, killed while their open round held a contribution and
 relays held payloads with and without an outcome. `plan` is a finished job of that directory.
 `sentinel-unsent` and `sentinel-acknowledged` were killed at version 0, before and after the first merge.
-`migrated` is format 4's `buffers`, which ce4b07bf resumed to version 5.
+`migrated` is the preceding format's `buffers`, resumed to version 5.
 """
 
 import json

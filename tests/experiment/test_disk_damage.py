@@ -60,7 +60,7 @@ def test_recover_gives_the_right_bytes_or_a_true_error(finished_run, tmp_path, m
                 assert f"versions {missing}" in str(error)
 
 
-@pytest.mark.parametrize("format_version", range(1, 6))
+@pytest.mark.parametrize("format_version", range(1, 7))
 @pytest.mark.parametrize("name", ["finished", "interrupted"])
 def test_run_of_an_earlier_release_survives_two_losses(tmp_path, monkeypatch, format_version, name):
     """Only an interrupted run needs the reader's log to confirm its last version."""

@@ -47,7 +47,7 @@ from orbitsplit.verify.earlier_merge import is_first_change
 
 STUDY_DIRECTORY = Path(__file__).parent / "migration_study"
 KILLED_JOBS = [
-    *((number, "buffers") for number in (1, 2, 3, 4, 5)),
+    *((number, "buffers") for number in (1, 2, 3, 4, 5, 6)),
     (3, "plugins"),
     (4, "plugins"),
     (5, "plugins"),
@@ -104,7 +104,7 @@ def test_open_round_and_relays_payloads_are_merged(format_version, name, tmp_pat
     run = resume_study(directory)
     assert versions.items() <= read_file_states(directory).items()
     assert run.summary["first_migrated_version"] == open_version
-    expected = f"format {format_version}, then format 6 from version {open_version}"
+    expected = f"format {format_version}, then format 7 from version {open_version}"
     assert run.summary["formulas"] == expected
     check = get_merge_check(run.verdict)
     assert not check.omissions
@@ -125,7 +125,7 @@ def test_open_round_and_relays_payloads_are_merged(format_version, name, tmp_pat
                 np.testing.assert_allclose(actual[key], value, 0, 1e-4 * (name == "plugins"))
 
 
-@pytest.mark.parametrize("format_version", [2, 3, 4, 5])
+@pytest.mark.parametrize("format_version", [2, 3, 4, 5, 6])
 def test_independent_checker_accepts_a_migrated_run(format_version, repository_directory, tmp_path):
     run = resume_study(unpack_killed_job(format_version, "buffers", tmp_path))
     process = run_checker(repository_directory, run.path)
@@ -143,12 +143,21 @@ def test_run_that_passed_through_two_releases_verifies_and_is_extended(
     assert (check.violations, check.omissions) == ([], omissions)
     run = resume_study(directory, 10)
     assert run.summary["formulas"] == (
-        f"format 4, then format 5 from version 3, then format 6 from version {open_version}"
+        f"format 4, then format 5 from version 3, then format 7 from version {open_version}"
     )
     [omission] = get_merge_check(run.verdict).omissions
     assert omission.startswith(omissions[0])  # The second migration follows in its list.
     process = run_checker(repository_directory, run.path)
     assert process.returncode == 0, process.stdout + process.stderr
+
+
+def test_run_that_format_6_migrated_is_extended(tmp_path):
+    directory = unpack_directory(6, "migrated", tmp_path / "buffers")
+    open_version = len(load_run(directory).manifests)
+    assert verify_run(directory).passed
+    assert resume_study(directory).summary["formulas"] == (
+        f"format 5, then format 6 from version 3, then format 7 from version {open_version}"
+    )
 
 
 def test_conversion_is_repeated_after_a_kill_at_any_disk(tmp_path, monkeypatch):
@@ -239,14 +248,14 @@ def test_earlier_part_is_not_judged_by_other_contacts(tmp_path):
 
 def test_jobs_with_different_formulas_are_marked_and_not_pooled(tmp_path):
     directory = unpack_directory(4, "sweep", tmp_path / "sweep")
-    for limit, suffix in ((4, ""), (8, ", then format 6 from version")):
+    for limit, suffix in ((4, ""), (8, ", then format 7 from version")):
         resume_sweep(directory, {LIMIT_KEY: limit}, "[grid]\nseed = [1, 2, 3]\n")
         rows = list(csv.DictReader((directory / "results.csv").read_text().splitlines()))
         formulas = f"format 4{suffix} {rows[0].get('first_migrated_version', '')}".strip()
-        assert [row["formulas"] for row in rows] == [formulas, "format 6", "format 6"]
+        assert [row["formulas"] for row in rows] == [formulas, "format 7", "format 7"]
         assert {group.label: len(group.jobs) for group in group_jobs(load_jobs(directory))} == {
             f"formulas = {formulas}": 1,
-            "formulas = format 6": 2,
+            "formulas = format 7": 2,
         }
     assert "seed-1 ran wholly or partly under" in write_report(directory).read_text()
 
@@ -258,7 +267,7 @@ def test_commands_name_mixed_formulas(tmp_path):
 
     run = unpack_directory(4, "interrupted", tmp_path / "run")
     output = run_command("run", SCENARIO_PATH, "--output", run, "--resume")
-    assert "Formulas: format 4, then format 6 from version 3" in output
+    assert "Formulas: format 4, then format 7 from version 3" in output
     (path := tmp_path / "sweep.toml").write_text(f'base = "{SCENARIO_PATH}"\ngrid.seed = [1, 2]')
     sweep = unpack_directory(4, "sweep", tmp_path / "sweep")
     assert "different releases' formulas" in run_command("sweep", path, "--output", sweep)
@@ -268,7 +277,7 @@ def test_central_reference_has_the_jobs_of_the_latest_formulas():
     inputs = {"training.scheme": '"central"'}
     summaries = [
         {"status": "finished", "formulas": formulas, "final_class_recalls": [recall]}
-        for formulas, recall in (("format 6", 0.5), ("format 4", 0.0), ("format 6", 1.0))
+        for formulas, recall in (("format 7", 0.5), ("format 4", 0.0), ("format 7", 1.0))
     ]
     assert CentralReference((inputs, item) for item in summaries).get_recalls(inputs) == [0.75]
 

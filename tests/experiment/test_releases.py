@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import subprocess
 
 import pytest
 from tests.experiment.interruptions import read_versions
@@ -27,7 +28,7 @@ from orbitsplit.backends.recovery import recover_versions
 VERSION_PATTERN = "versions/00000[0-4].*"  # up to the stop
 
 
-@pytest.fixture(params=[1, 2, 3, 4, 5], ids="format-{}".format)
+@pytest.fixture(params=[1, 2, 3, 4, 5, 6], ids="format-{}".format)
 def format_version(request):
     return request.param
 
@@ -66,7 +67,14 @@ def test_run_is_resumed_or_extended_and_keeps_its_versions(directory, version_co
 
 def test_continued_run_gets_the_current_format_version(directory, format_version):
     run = resume_run(directory, {"stop.max_versions": 6})
-    assert (run.info["format_version"], run.initial_format_version) == (6, format_version)
+    assert (run.info["format_version"], run.initial_format_version) == (7, format_version)
+
+
+@pytest.mark.parametrize("overrides", [{"stop.max_commit_gap_s": 1e7}, {"stop.max_versions": 6}])
+def test_checksums_of_format_6_hold_after_a_continuation(overrides, tmp_path):
+    directory = unpack_directory(6, "finished", tmp_path / "run")
+    assert resume_run(directory, overrides).info["format_version"] == 7
+    subprocess.run(["sha256sum", "--quiet", "-c", "checksums.sha256"], cwd=directory, check=True)
 
 
 def test_extended_run_of_format_1_keeps_the_time_of_its_first_stop(tmp_path):

@@ -84,6 +84,12 @@ def write_record(run_directory: Path, name: str, content: bytes, mode: int = 0o6
     write_atomically(run_directory / name, content, sync=True, mode=mode)
 
 
+def replace_record(run_directory: Path, name: str, content: bytes) -> None:
+    """Like `write_record`, but keep one line for `name`, so that `sha256sum -c` passes."""
+    write_record(run_directory, name, content)
+    write_checksums(run_directory, read_checksums(run_directory))
+
+
 def amend_summary(run_directory: Path, summary: Mapping[str, object]) -> None:
     """Replace the summary that `summary` was derived from. A damaged one stays, to be noticed."""
     path, checksums = run_directory / layout.SUMMARY_FILE, read_checksums(run_directory)

@@ -18,7 +18,9 @@ from orbitsplit.errors import InputError
 from orbitsplit.records.permissions import copy_file
 from orbitsplit.records.sync_queue import get_sync_queue, sync_descriptor
 
-FORMAT_VERSION = 6
+FORMAT_VERSION = 7
+# The largest `runtime.reader_format` and `runtime.learning_format`. Later formats imitate no release.
+LAST_RULE_FORMAT = 6
 READABLE_FORMAT_VERSIONS = range(1, FORMAT_VERSION + 1)
 SECTOR_BYTES = 512
 FLUSH_TIMEOUT_S = 1.0

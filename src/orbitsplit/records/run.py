@@ -29,6 +29,7 @@ from orbitsplit.records.events import (
 )
 from orbitsplit.records.files import (
     FORMAT_VERSION,
+    LAST_RULE_FORMAT,
     READABLE_FORMAT_VERSIONS,
     format_version_stem,
     hash_file,
@@ -111,7 +112,7 @@ class Run:
         with contextlib.suppress(InputError):
             if self.settings.get("runtime", {}).get("learning_format") == 5:
                 return 5
-        return max(self.format_history.initial_format, 5)
+        return min(max(self.format_history.initial_format, 5), LAST_RULE_FORMAT)
 
     @cached_property
     def earlier_release(self) -> EarlierRelease | None:

@@ -14,7 +14,7 @@ from typing import Any
 import msgspec
 
 from orbitsplit.errors import InputError
-from orbitsplit.records.files import FORMAT_VERSION
+from orbitsplit.records.files import FORMAT_VERSION, LAST_RULE_FORMAT
 from orbitsplit.scenario.keys import (
     Key,
     flatten_tables,
@@ -115,7 +115,8 @@ def read_sweep(
         key: _Axis(str(path), path.parent.absolute(), values)
         for key, values in flatten_tables(_pop_table(path, table, "grid"))
     }
-    initial = Scenario(runtime=Runtime(reader_format=max(format_version, 4)))
+    reader_format = min(max(format_version, 4), LAST_RULE_FORMAT)
+    initial = Scenario(runtime=Runtime(reader_format=reader_format))
     bases = expand_bases(path, table)
     definition = _Definition(bases, variants, axes, [], stored_inputs, initial, set(stored_names))
     return _expand_sweep(path, definition, overrides)

@@ -9,13 +9,13 @@ import contextvars
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from orbitsplit.records.files import FORMAT_VERSION
+from orbitsplit.records.files import LAST_RULE_FORMAT
 
 
 class ReaderRules(NamedTuple):
     is_strict: bool = True  # `runtime.strict_inputs`
-    format_version: int = FORMAT_VERSION  # `runtime.reader_format`
-    learning_format: int = FORMAT_VERSION  # `runtime.learning_format`
+    format_version: int = LAST_RULE_FORMAT  # `runtime.reader_format`
+    learning_format: int = LAST_RULE_FORMAT  # `runtime.learning_format`
 
 
 _rules = contextvars.ContextVar("reader_rules", default=ReaderRules())  # noqa: B039

@@ -6,7 +6,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta
 
-from orbitsplit.records.files import FORMAT_VERSION
+from orbitsplit.records.files import LAST_RULE_FORMAT
 from orbitsplit.scenario.sections.base import (
     PositiveFloat,
     PositiveFraction,
@@ -160,18 +160,18 @@ class Runtime(Section):
         int,
         Meta(
             ge=4,
-            le=FORMAT_VERSION,
+            le=LAST_RULE_FORMAT,
             description="The format whose rules read the input files. A stored job [keeps its own](earlier-formats.md#checks-of-inputs), so do not set it.",
         ),
-    ] = FORMAT_VERSION
+    ] = LAST_RULE_FORMAT
     learning_format: Annotated[
         int,
         Meta(
             ge=5,
-            le=FORMAT_VERSION,
+            le=LAST_RULE_FORMAT,
             description="The format whose rules freeze buffers, compare classes and choose the columns of `[stop]`. A stored job [keeps its own](earlier-formats.md#rules-of-learning), so do not set it.",
         ),
-    ] = FORMAT_VERSION
+    ] = LAST_RULE_FORMAT
     span_machines: Annotated[
         Literal["auto", "always"],
         Meta(

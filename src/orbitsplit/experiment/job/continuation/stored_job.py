@@ -18,7 +18,7 @@ from orbitsplit.experiment.job.migration.settings import read_recorded_inputs
 from orbitsplit.experiment.job.output_directory import list_sweep_directories, read_json
 from orbitsplit.records import layout
 from orbitsplit.records.clock import find_clock
-from orbitsplit.records.files import FORMAT_VERSION
+from orbitsplit.records.files import LAST_RULE_FORMAT
 from orbitsplit.records.ownership import list_entries
 from orbitsplit.records.run import Run, check_format_version, read_complete_summary
 from orbitsplit.records.watermark import Watermark, fit_watermark
@@ -44,7 +44,7 @@ class StoredJob:
     has_disks_on_cluster: bool = False
     needs_migration: bool = False  # an earlier release ran it last
     has_snapshot: bool = False
-    learning_format: int = FORMAT_VERSION
+    learning_format: int = LAST_RULE_FORMAT
 
 
 class _ContinuedRun(Run):

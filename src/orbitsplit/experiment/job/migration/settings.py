@@ -14,6 +14,7 @@ from orbitsplit.errors import InputError
 from orbitsplit.experiment.job.inputs import describe_settings, flatten_table
 from orbitsplit.experiment.job.output_directory import list_sweep_directories, read_json, write_json
 from orbitsplit.records import layout
+from orbitsplit.records.checksums import replace_record
 from orbitsplit.records.earlier_settings import (
     PUBLIC_MOMENTS_KEY,
     READER_FORMAT_KEY,
@@ -23,7 +24,7 @@ from orbitsplit.records.earlier_settings import (
     upgrade_table,
 )
 from orbitsplit.records.file_digests import FileStamp, read_file_stamp
-from orbitsplit.records.files import FORMAT_VERSION
+from orbitsplit.records.files import FORMAT_VERSION, LAST_RULE_FORMAT
 from orbitsplit.records.opened_files import is_opened_key, read_opened_log
 from orbitsplit.records.run import Run
 from orbitsplit.scenario import Scenario
@@ -50,7 +51,7 @@ def migrate_settings(directory: Path) -> None:
             info["earlier_release"] = convert_to_toml(release)
         if run.info["format_version"] == 1:  # An extension deletes this row, and keeps the drain.
             info["format_1_stop_time_s"] = run.read_stop_time_s()
-        write_json(directory / layout.RUN_FILE, info)
+        replace_record(directory, layout.RUN_FILE, json.dumps(info, indent=2).encode() + b"\n")
 
 
 def write_kept_defaults(directory: Path, defaults: Settings) -> None:
@@ -70,11 +71,11 @@ def read_kept_defaults(directory: Path) -> Settings:
             defaults[PUBLIC_MOMENTS_KEY] = True
         # Format 5 may have changed only the limits of a job that format 4 ran.
         reader_format = min(
-            run.settings.get("runtime", {}).get("reader_format", FORMAT_VERSION),
+            run.settings.get("runtime", {}).get("reader_format", LAST_RULE_FORMAT),
             max(run.format_history.last_format, 4),
         )
         defaults.pop(READER_FORMAT_KEY, None)
-        if reader_format < FORMAT_VERSION:
+        if reader_format < LAST_RULE_FORMAT:
             defaults[READER_FORMAT_KEY] = reader_format
     return defaults
 
