@@ -3,6 +3,7 @@
 import heapq
 import itertools
 import math
+from types import SimpleNamespace
 
 import pytest
 
@@ -121,3 +122,14 @@ def test_rounds_of_a_removed_machine_are_repeated_at_once():
     cluster.balancer.remove_machine(cluster.machines[1])
     cluster.balancer.repeat_late_rounds = lambda now_s: None
     assert cluster.wait_for_results() <= VirtualCluster([0.5]).run_versions() + 0.1
+
+
+def test_rounds_are_sent_in_order_of_their_due_times():
+    root = Machine(4, (sent := []).append)
+    balancer = Balancer(root, is_in_sweep=True)
+    for relay, due_us in enumerate([30, 10, 30, 20]):
+        plan = RoundPlan(relay, 0, 0, 0, {}, [[0]], {}, True)
+        request = RoundRequest(0, b"", plan, True, due_us)
+        balancer.add_round(PendingRound(SimpleNamespace(is_closed=False), request))
+    balancer.assign_rounds(0.0)
+    assert [entry.request.plan.relay for entry in sent] == [1, 3, 0, 2]

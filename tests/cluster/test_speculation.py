@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from orbitsplit import load_scenario
 from orbitsplit.backends.host_files import RunFiles
 from orbitsplit.backends.in_process import InProcessBackend
+from orbitsplit.backends.speculation import speculator
 from orbitsplit.backends.speculation.dry_run import ExpectedManifest, simulate_timeline
 from orbitsplit.backends.speculation.round_cache import RoundCache
 from orbitsplit.backends.speculation.speculator import VersionChain, can_speculate
@@ -148,8 +149,21 @@ def test_users_strategy_is_never_run_speculatively(scenario_path):
     assert not can_speculate(SimpleNamespace(**vars(world) | {"scenario": scenario}))
 
 
-def test_job_whose_archive_could_fill_the_memory_does_not_speculate(scenario_path):
-    assert not can_speculate(create_world(scenario_path, {"stop.max_versions": 999_999_999}))
+def test_distant_version_limit_does_not_prevent_speculation(scenario_path):
+    overrides = {"stop.max_versions": 999_999_999, "stop.max_time_s": 3600}
+    assert can_speculate(create_world(scenario_path, overrides))
+
+
+def test_speculation_ends_before_the_archive_exceeds_its_memory(
+    scenario_path, tmp_path, monkeypatch
+):
+    job, world = simulate_job(create_world(scenario_path), tmp_path), create_world(scenario_path)
+    model_count = speculator.CACHED_VERSION_COUNT * world.node_table.relay_count + 5
+    byte_count = model_count * len(world.learner.initial_version) / speculator.MAX_MEMORY_FRACTION
+    monkeypatch.setattr(speculator, "read_memory_allowance", lambda: Mock(amount=byte_count))
+    assert can_speculate(world, 3)
+    assert not can_speculate(world, 4)
+    assert not speculate_job(world, job, list_dry_frames(world, job))[0].is_useful
 
 
 def create_round(digest=b"a", back_seed=0):

@@ -210,7 +210,9 @@ class HostRunner:
         if open_round := driver.get_open_round():
             plan, base = open_round
             uses_shared_memory = self._world.scenario.runtime.shared_memory
-            request = RoundRequest(self._job_id, base.info.digest, plan, uses_shared_memory)
+            request = RoundRequest(
+                self._job_id, base.info.digest, plan, uses_shared_memory, driver.cell.result_us
+            )
             self._rounds.submit_round(request, base.file)
 
     def _save_bodies(self, command: SaveBodies, bodies: DetachedBodies) -> None:

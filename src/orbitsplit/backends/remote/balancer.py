@@ -3,6 +3,7 @@
 It performs no I/O and reads no clock. journal/cluster-futures.md has the measurements.
 """
 
+import bisect
 import math
 from collections import deque
 from collections.abc import Callable
@@ -65,7 +66,7 @@ class Balancer:
         self._root_backlog_s = 0.0 if is_in_sweep else MIN_ROOT_BACKLOG_S
         self._late_margin_s = SWEEP_LATE_MARGIN_S if is_in_sweep else LATE_MARGIN_S
         self._machines = [root]
-        self._queue: deque[_Future] = deque()
+        self._queue: deque[_Future] = deque()  # in order of `due_us`
         self._late_futures: list[_Future] = []
         self._mean_size = 0.0
 
@@ -87,7 +88,8 @@ class Balancer:
     def add_round(self, entry: PendingRound) -> None:
         size = max(sum(map(len, entry.request.plan.steps)), 1)
         self._mean_size = _smooth_value(self._mean_size, size)
-        self._queue.append(_Future(entry, max(size / self._mean_size, 1.0)))
+        future = _Future(entry, max(size / self._mean_size, 1.0))
+        bisect.insort(self._queue, future, key=lambda queued: queued.round.request.due_us)
 
     def cancel_rounds(self, failure: str) -> None:
         """Answer every open round, so that a client which serves other jobs releases its request."""

@@ -42,7 +42,7 @@ class RoundCache:
         self.hit_count = 0
 
     def add_round(self, entry: PendingRound) -> None:
-        key = msgspec.msgpack.encode(entry.request)
+        key = msgspec.msgpack.encode(msgspec.structs.replace(entry.request, due_us=0))
         result = self._results.pop(key, None)
         if result and (result.frame or not result.is_closed):  # A closed one may be dropped.
             self.hit_count += 1

@@ -38,14 +38,21 @@ _decode_dry_run = msgspec.msgpack.Decoder(RoundRequest | ExpectedManifest).decod
 _decode_published = msgspec.msgpack.Decoder(VersionPublished).decode
 
 
-def can_speculate(world: World) -> bool:
-    """A policy's or a strategy's factory is the user's code, which must see each event once."""
-    node_table = world.node_table
-    model_count = CACHED_VERSION_COUNT * node_table.relay_count + world.scenario.stop.max_versions
-    byte_count = model_count * len(world.learner.initial_version)
+def count_affordable_versions(world: World) -> int:
+    """Return how many versions the dry run's archive can hold beside the cache. It then ends."""
+    byte_count = MAX_MEMORY_FRACTION * read_memory_allowance().amount
+    model_count = int(byte_count // len(world.learner.initial_version))
+    return model_count - CACHED_VERSION_COUNT * world.node_table.relay_count
+
+
+def can_speculate(world: World, version_count: int = 0) -> bool:
+    """Return whether a job that has committed `version_count` versions can train ahead.
+
+    A policy's or a strategy's factory is the user's code, which must see each event once.
+    """
     return (
-        len(node_table.disk_nodes) <= MAX_NODE_COUNT
-        and byte_count <= MAX_MEMORY_FRACTION * read_memory_allowance().amount
+        len(world.node_table.disk_nodes) <= MAX_NODE_COUNT
+        and version_count + MAX_LEAD_VERSION_COUNT <= count_affordable_versions(world)
         and list_factories(world.scenario).keys() <= {"model.factory"}
         and not world.learner.local_byte_count  # A dry run's plans lack the relays' own tensors.
         and not world.learner.merger.keeps_payloads  # A prediction is computed from the sum.
@@ -89,7 +96,8 @@ class VersionChain:
         self._merger = world.learner.merger
         self._max_staleness = world.scenario.round.get_max_staleness()
         self._submit_round = submit_round
-        self.is_useful = True  # until the dry run is wrong or too slow
+        self._max_number = count_affordable_versions(world)
+        self.is_useful = True  # until the dry run is wrong, too slow or too large
         self._committed_number = self._expected_number = -1
         self._first_number: int | None = None  # A resumed job's dry run begins there too.
         self._versions: dict[int, _Version] = {}
@@ -121,6 +129,7 @@ class VersionChain:
         self._first_number = number if self._first_number is None else self._first_number
         lag = number - max(self._expected_number, self._first_number)
         self.is_useful &= lag < MAX_LAG_VERSION_COUNT
+        self.is_useful &= number + MAX_LEAD_VERSION_COUNT <= self._max_number
         self.is_useful &= self._versions.setdefault(number, committed).digest == committed.digest
         for entry in decode_manifest(version.manifest):
             if result := self._results.pop((entry.relay, entry.base_version), None):

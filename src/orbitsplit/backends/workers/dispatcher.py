@@ -3,6 +3,7 @@
 A round is a pure function of its request, so the rounds of a lost worker return to the queue.
 """
 
+import bisect
 import socket
 from collections import deque
 from collections.abc import Callable, Sequence
@@ -50,6 +51,7 @@ class RoundQueue:
 
     In order of arrival, jobs would end their training together, and then all leave the workers
     idle (journal/pool-order.md). A group has about one round of each relay, so no job starves.
+    Within a group, the earliest `due_us` is first, so the clock runs while the others are computed.
     """
 
     def __init__(self) -> None:
@@ -67,7 +69,7 @@ class RoundQueue:
             group.appendleft(entry)
             self._groups = {key: group} | self._groups
         else:
-            group.append(entry)
+            bisect.insort(group, entry, key=lambda queued: queued.request.due_us)
 
     def pop_round(self) -> PendingRound:
         key, group = next(iter(self._groups.items()))

@@ -19,6 +19,7 @@ class RoundRequest(Frame):
     version_digest: bytes
     plan: RoundPlan
     uses_shared_memory: bool
+    due_us: int = 0  # the slot that needs the result. It only orders the queues.
 
     @property
     def key(self) -> RoundKey:

@@ -28,7 +28,7 @@ from orbitsplit.backends.remote.machines import ClusterSpawner
 from orbitsplit.backends.remote.pool_list import PoolAccess
 from orbitsplit.backends.remote.remote_pools import RemotePools, prepare_remote_pools
 from orbitsplit.backends.spawner import ForkSpawner
-from orbitsplit.backends.speculation.speculator import Speculator
+from orbitsplit.backends.speculation.speculator import Speculator, can_speculate
 from orbitsplit.backends.standing_hosts import StandingSpawner
 from orbitsplit.contacts.contact_file import ContactFile, ContactPosition, reopen_contact_file
 from orbitsplit.errors import (
@@ -520,7 +520,8 @@ class JobCoordinator:
             standing = StandingSpawner(hosts_directory, assignment, self._pools)
             return ProcessBackend(placement, standing, self.show_progress, standing.answer_call)
         spawner = ForkSpawner(assignment, self._pools.create_network if self._pools else None)
-        if self._pools and self._pools.cached_round_count and not self._start.cold_start_us:
+        has_cache = self._pools and self._pools.cached_round_count and not self._start.cold_start_us
+        if has_cache and can_speculate(world, len(self._results.versions)):
             name = format_checkpoint_name(self._start_us) if self._start.checkpoint else ""
             with contextlib.suppress(BlockingIOError):  # The process limit has been reached.
                 self._speculator = Speculator(
