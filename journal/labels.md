@@ -21,7 +21,22 @@ every part is a label alone, does not if none is, and is an error in between.
 `nocall` and `-SPECIES` reuse the entry of an annotation file without rows. So they can never label a clip that holds another row's
 call, which a segment with the no-call class could. A counterexample may hold an unknown species, so it is used only with `--no-call-class`.
 
+## The level of the species
+
+Lists of words first decided which level has the species: containers, groups, types of sound and directions. The first level that no list explained was taken, so each gap gave wrong classes, and five reviews each found new words.
+
+| Option | Result |
+|---|---|
+| Longer lists | Rejected. `north/owl/` and `owl/north/` have one structure, and sites have any name. |
+| Take the level whose names recur below several parents | Wrong for `owl/Positive/` and `owl/song/` |
+| Require `--layout` below one level | Rejected. It refuses BirdCLEF's layout, and every one with splits. |
+| Count the levels that could be the species, and refuse if there are two | Chosen |
+
+The remaining patterns (splits, dates, numbered folds and sites) only remove a reading, so a gap in them causes a refusal. A deeper level is no reading if no two parents share a name in it, and its names are serial or most recordings lie above it.
+
+The same holds for labels. A list of 44 adjectives told `little cuckoo` from two codes, and any word with a digit proved a list, which split `OVEN 1`. Now a space separates only once a label consists of other labels, or of full codes with a digit.
+
 ## Limits
 
-`north/owl/` has the same structure as the documented `owl/north/`, so only names such as `site_2` reveal a level of sites.
-The printed list of classes shows the rest.
+The manual accepts `260501/owl/` and `2026-05-01/4765/owl/`, which have the structure of ids with sites. Refusing both would break those layouts, so they stay dates if they share a species, and six digits only as nearby YYMMDD since 2020.
+A word of four capitals, as in `OVEN MALE`, is taken for a banding code if another label is a list of codes.

@@ -90,27 +90,12 @@ def test_split_directories_give_splits(tmp_path, template, splits):
         (["train/owl/0.wav", "train/wren/0.wav", "test/0.wav"], ["owl", "wren"]),
         (["fold1/owl/0.wav", "fold2/wren/0.wav"], ["owl", "wren"]),
         (["2026-05-01/owl/0.wav", "Site A/wren/0.wav"], ["owl", "wren"]),
-        (["owl/test/0.wav", "wren/north/0.wav", "wren/train/0.wav"], ["owl", "wren", "wren"]),
         (["2019/a/0.wav", "65448/a/0.wav"], ["2019", "65448"]),
     ],
 )
 def test_other_directories_leave_the_split_automatic(tmp_path, names, expected):
     create_files(tmp_path, names)
     assert list_usable(tmp_path, "species", "split") == [(name, None) for name in expected]
-
-
-@pytest.mark.parametrize(
-    ("directories", "message"),
-    [
-        (["train/owl", "train/wren", "unseen/owl", "unseen/wren"], "'train' and 'unseen' may be"),
-        (["fit/owl", "fit/wren", "test/owl", "test/wren"], "'test' and 'fit' may be"),
-        (["200105", "2019", "2019/night"], "'200105' may be a date or a species"),
-    ],
-)
-def test_ambiguous_directories_are_refused(tmp_path, directories, message):
-    create_files(tmp_path, [f"{directory}/0.wav" for directory in directories])
-    with pytest.raises(InputError, match=message):
-        find_recordings(tmp_path)
 
 
 def test_split_column_takes_the_names_of_split_directories(tmp_path):
@@ -277,6 +262,22 @@ def test_directory_of_two_words_like_codes_is_one_species(tmp_path, names):
     assert list_usable(tmp_path, "species") == [(name,) for name in sorted(names)]
 
 
+@pytest.mark.parametrize("label", ["OVEN 1", "OVEN J2", "OVEN MALE", "OVEN MALE SONG", "OVEN 2 3"])
+def test_qualifier_of_a_code_is_no_species(tmp_path, label):
+    names = ["AMRO", "WOTH", "OVEN", "NOCA", "BLJA", label]
+    lines = [f"{index}.wav,{name}" for index, name in enumerate(names)]
+    with contextlib.suppress(InputError):
+        labels = list_usable(write_index(tmp_path, "file,species", *lines), "species")
+        assert labels == [(name,) for name in names]
+
+
+def test_list_of_codes_does_not_make_a_number_a_species(tmp_path):
+    lines = ["file,species", "a.wav,AMRO", "b.wav,OVEN", "c.wav,AMRO OVEN", "d.wav,OVEN WOTH"]
+    assert len(list_usable(write_index(tmp_path, *lines), "species")) == 6
+    with pytest.raises(InputError, match="'OVEN 1' may be one species or several"):
+        find_recordings(write_index(tmp_path, *lines, "e.wav,OVEN 1"))
+
+
 def test_label_of_two_words_like_codes_is_a_name_or_ambiguous(tmp_path):
     lines = ["file,species", "a.wav,cuckoo", "b.wav,magpie", "c.wav,common cuckoo"]
     assert list_usable(write_index(tmp_path, *lines), "species")[2:] == [("common cuckoo",)]
@@ -313,113 +314,10 @@ def test_recordings_beside_the_directory_of_the_species_are_skipped(tmp_path, pa
 def test_ambiguous_layout_needs_annotations(tmp_path, directories):
     names = [f"{directory}/{index}.wav" for index, directory in enumerate(directories.split(","))]
     create_files(tmp_path, names)
-    with pytest.raises(InputError, match=r"the directory .* an index"):
+    with pytest.raises(InputError, match="state the layout, or import an index"):
         find_recordings(tmp_path)
     (tmp_path / names[0]).with_suffix(".txt").write_text("0\t1\tlark\n")
     assert list_usable(tmp_path, "species") == [("lark",)]
-
-
-@pytest.mark.parametrize(
-    ("directories", "expected"),
-    [
-        ("labeled/owl,labeled/wren,unlabeled", {"owl", "wren"}),
-        ("train/owl,train/wren,soundscapes", {"owl", "wren"}),
-        ("2026-05-01T0600Z/owl,2026-05-02T0600Z/wren", {"owl", "wren"}),
-        ("audio/fold1,audio/fold2", set()),
-        ("site_1,site_2", set()),
-        ("owl,wren,recordings/north,recordings/south", "'recordings' is no species"),
-        ("2026-05-01_north/owl,2026-05-02_south/wren", "'2026-05-01_north' may be a date"),
-        ("train/owl,train/wren,extra", "'train' and 'extra' may be splits or species"),
-        ("train/owl,train/wren,extra/north,extra/south", "'train' and 'extra' may be"),
-        ("test/owl,test/wren,test/lark,new,old,spare", "'test' and 'new' may be"),
-        ("cat,dog,rain,train/diesel,train/steam", {"cat", "dog", "rain", "train"}),
-        ("dog,train/site1,train/site2", {"dog", "train"}),
-        ("260501/owl,260501/wren,260502/owl,260502/wren", {"owl", "wren"}),
-        ("310526_0600/owl,010626_0600/wren", {"owl", "wren"}),
-        ("260501/north,476538/south", {"260501", "476538"}),
-        ("260501,260502", None),
-        ("2026-05-01/060000/owl,2026-05-01/101201/wren", {"owl", "wren"}),
-        ("260501/owl/rec_a,260502/owl/rec_b", {"owl"}),
-        ("260501/0600/owl,260502/0700/owl,260502/0700/wren", {"owl", "wren"}),
-        ("250501/owl,250503/owl,260502/owl,260504/wren,260504/owl", {"owl", "wren"}),
-        ("110124/song,110124/call,120301/song,120301/call", "'110124' may be a date or a species"),
-        ("110124/north,120301/north,301217/north", "are too far apart"),
-        ("110124/song,110125/song,110125/flight_call", "names a type of sound"),
-        ("2026/110124/rec_a,2026/120301/rec_b", "no subdirectory in common"),
-        ("2026/05/123456/rec_a,2026/05/134501/rec_b", "no subdirectory in common"),
-        ("2026/110124/north,2026/120301/north,2026/301217/north", "are too far apart"),
-        ("2026-05-01/110124/rec_a,2026-05-01/120301/rec_b", "no subdirectory in common"),
-        ("2026-05-01/123456/song,2026-05-01/134501/call", "names a type of sound"),
-        ("2026-05-01/476538/song,2026-05-01/517119/song", {"476538", "517119"}),
-        ("110124/wav/rec_a,110125/wav/rec_b", "no subdirectory in common"),
-        ("110124/train/site1/rec_a,110125/train/site1/rec_b", "no subdirectory in common"),
-        ("2026/260501/owl,2026/260502/owl,2026/260502/wren", {"owl", "wren"}),
-        ("2026/05/01/180000/owl,2026/05/01/190000/wren", {"owl", "wren"}),
-        ("2026-05-01/110124/owl,2026-05-01/120301/owl", {"owl"}),
-        ("2026/05/song,2026/06/call", {"song", "call"}),
-        ("202605/owl,202606/wren", {"owl", "wren"}),
-        (
-            "train_audio/owl,train_audio/wren,train_soundscapes/site1,train_soundscapes/site2",
-            {"owl", "wren"},
-        ),
-        ("train_audio/owl,train_audio/wren,test_soundscapes/north", {"owl", "wren"}),
-        ("train_audio/owl,train_soundscapes/owl,train_soundscapes/wren", {"owl", "wren"}),
-        ("train_soundscapes/owl,test_soundscapes/wren", {"owl", "wren"}),
-        (
-            "train_audio/barn_owl,test_soundscapes/Barn Owl,test_soundscapes/wren",
-            {"Barn Owl", "wren"},
-        ),
-        ("train_audio/owl,train_soundscapes/owl,train_soundscapes/site1", "'site1' may be a site"),
-        ("110124/XC1,110124/XC2,120301/XC3", "'110124' may be a date or a species"),
-        ("260501/owl,260502/owl,260502/wren,misc/owl", "'260501' may be a date"),
-        ("260501_north/owl,260502_south/wren", "'260501_north' may be a date"),
-        ("train/owl,train/wren,test/site1,test/site2", "'site1' may be a site or a batch"),
-        ("violet cuckoo,little bronze cuckoo,cuckoo,magpie,oriole,pigeon,plover", None),
-    ],
-)
-def test_only_species_become_classes(tmp_path, directories, expected):
-    create_files(tmp_path, [f"{name}/0.wav" for name in directories.split(",")])
-    if isinstance(expected, str):
-        with pytest.raises(InputError, match=expected):
-            find_recordings(tmp_path)
-    else:
-        names = {name for (name,) in list_usable(tmp_path, "species")}
-        assert names == (set(directories.split(",")) if expected is None else expected)
-
-
-@pytest.mark.parametrize(
-    ("parent", "ids"),
-    [(".", ("110124", "110125")), ("2026-05-01", ("123456", "134501")), ("2026", ("4765", "5171"))],
-)
-def test_ids_that_look_like_dates_give_no_wrong_class(tmp_path, parent, ids):
-    directories = [f"{parent}/{name}/{site}" for name in ids for site in ("north", "south")]
-    create_files(tmp_path, [f"{name}/0.wav" for name in directories])
-    with contextlib.suppress(InputError):
-        assert set(list_usable(tmp_path, "species")) == {(name,) for name in ids}
-
-
-@pytest.mark.parametrize(
-    ("parents", "has_warning"),
-    [("110124,110125", True), ("2026/1124,2026/1125", True), ("2026-05-01/180000,2026-05-01/190000", True),
-     ("202605,202606", True), ("2026/0501,2026/1125", False), ("2025/11,2026/12", False),
-     ("20260501,20260502", False), ("2026/045,2026/366", False), ("2026/52,2026/53", False),
-     ("2026-05-01/0059,2026-05-01/0060", False), ("2026-05-01/4765,2026-05-01/480", True),
-     ("2026/26121,2026/26199", True), ("1999/9905,1999/9906", True)],
-)  # fmt: skip
-def test_import_names_the_dates_that_may_be_ids(tmp_path, parents, has_warning):
-    names = [f"{parent}/{name}" for parent in parents.split(",") for name in ("owl", "wren")]
-    source = write_species(tmp_path / "survey", names)
-    assert set(list_usable(source, "species")) == {("owl",), ("wren",)}
-    report = import_audio(source, tmp_path / "calls.npz")
-    assert any("are read as dates or times" in text for text in report.warnings) == has_warning
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the sites' names could be species")
-def test_ids_that_look_like_dates_are_told_from_named_sites(tmp_path):
-    ids = ("110124", "110125")
-    create_files(tmp_path, [f"{name}/{site}/0.wav" for name in ids for site in ("marsh", "ridge")])
-    with contextlib.suppress(InputError):
-        assert set(list_usable(tmp_path, "species")) == {(name,) for name in ids}
 
 
 @pytest.mark.parametrize(

@@ -44,6 +44,14 @@ def import_recordings(
             help="Never overwritten. Without a suffix: a directory of .npy files, for data larger than memory.",
         ),
     ],
+    layout: Annotated[
+        str | None,
+        typer.Option(
+            metavar="TEMPLATE",
+            help="What each directory level means, as in '{site}/{species}'. The fields are "
+            "species, split and sensor; a level with another name is ignored.",
+        ),
+    ] = None,
     clip_duration_s: Annotated[
         float, typer.Option(help="Length of a clip.")
     ] = ClipSettings.clip_duration_s,
@@ -110,6 +118,7 @@ def import_recordings(
             output_path,
             progress_callback,
             settings=settings,
+            layout=layout,
             test_fraction=test_fraction,
             validation_fraction=validation_fraction,
             seed=seed,

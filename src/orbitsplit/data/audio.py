@@ -66,6 +66,7 @@ def import_audio(
     progress_callback: ProgressCallback | None = None,
     *,
     settings: ClipSettings | None = None,
+    layout: str | None = None,
     test_fraction: float | None = None,
     validation_fraction: float | None = None,
     seed: int | None = None,
@@ -77,9 +78,10 @@ def import_audio(
     """Write the clips of `source`, a directory, a Raven table or a CSV index, to a new `output`.
 
     That is an `.npz` file or, if its name has no suffix, a directory of `.npy` files.
+    `layout`, such as "{site}/{species}", states what each directory level of `source` means.
     Unless `source` has its own splits, about `test_fraction` (0.2) and `validation_fraction`
     (0.1) of each species' files, selected by `seed` (0), supply those splits. `no_call_class`
-    declares the annotations complete, and names the class of all other time. If the index names
+    declares the annotations complete, and names the class of all other time. If `source` names
     sensors, `NAME.partition.csv` is written beside `NAME.npz`. `progress_callback` receives the
     numbers of finished and of found files. The result does not depend on `worker_count`.
     """
@@ -93,6 +95,7 @@ def import_audio(
     _check_output(output)
     recordings = find_recordings(
         source,
+        layout=layout,
         label_column=label_column,
         no_call_class=no_call_class,
         ignore_annotations=ignore_annotations,
@@ -112,7 +115,8 @@ def import_audio(
     elif validation_fraction is None:
         validation_fraction = DEFAULT_VALIDATION_FRACTION
     partition_path = None
-    if recordings[0].sensor is not None:
+    is_trainable = any(row.split in (None, "train") for row in recordings if not row.skip_reason)
+    if is_trainable and any(recording.sensor is not None for recording in recordings):
         partition_path = output.with_suffix(".partition.csv")
         _check_output(partition_path)
     settings = settings or ClipSettings()
@@ -125,14 +129,18 @@ def import_audio(
         splits, skipped = assign_splits(
             results, test_fraction or DEFAULT_TEST_FRACTION, validation_fraction or 0, seed or 0
         )
-        class_names = _list_class_names(source, recordings, splits, skipped)
+        class_names = _list_class_names(source, recordings, splits, skipped, is_trainable)
         arrays, sensors = {"class_names": np.array(class_names)}, {}
         for split, members in splits.items():
             split_arrays, sensors[split] = _collect_arrays(members, class_names, spool)
             arrays |= {f"{split}_{name}": array for name, array in split_arrays.items()}
         label_names = [f"{split}_labels" for split in splits]
         multilabel_count = sum(int((arrays[name].sum(axis=1) > 1).sum()) for name in label_names)
-        class_train_clip_counts = arrays["train_labels"].sum(axis=0).tolist()
+        class_train_clip_counts = (
+            arrays.get("train_labels", np.zeros((0, len(class_names)), np.uint8))
+            .sum(axis=0)
+            .tolist()
+        )
         if not multilabel_count:
             arrays |= {name: arrays[name].argmax(axis=1) for name in label_names}
         rates_hz = {split: _find_rate_range_hz(members) for split, members in splits.items()}
@@ -140,19 +148,19 @@ def import_audio(
         origin = ClipOrigin(
             settings,
             no_call_name,
-            rates_hz["train"],
+            rates_hz.get("train"),
             rates_hz.get("test"),
             rates_hz.get("validation"),
         )
         arrays[ORIGIN_ARRAY] = np.array(msgspec.json.encode(origin).decode())
-        write_outputs(output, arrays, spool, partition_path, sensors["train"])
+        write_outputs(output, arrays, spool, partition_path, sensors.get("train", []))
     loaded = [decoded for members in splits.values() for decoded in members]
     return ImportReport(
         found_count=len(recordings),
         loaded_count=len(loaded),
         skipped=skipped,
         class_names=class_names,
-        train_clip_count=len(arrays["train_labels"]),
+        train_clip_count=len(arrays.get("train_labels", ())),
         test_clip_count=len(arrays["test_labels"]),
         partition_path=partition_path,
         warnings=[
@@ -172,12 +180,16 @@ def import_audio(
 
 
 def _list_class_names(
-    source: Path, recordings: list[Recording], splits: dict[str, list[Decoded]], skipped: list[Skip]
+    source: Path,
+    recordings: list[Recording],
+    splits: dict[str, list[Decoded]],
+    skipped: list[Skip],
+    is_trainable: bool,
 ) -> list[str]:
-    """Raise InputError if too little is left for a data set."""
+    """Raise InputError if too little is left. A source without training rows needs one species."""
     class_names = sorted({row.recording.species for members in splits.values() for row in members})
     lines = [f"\n  {file}: {reason}" for file, reason in skipped[:_LISTED_SKIP_COUNT]]
-    if len(class_names) < 2 or "train" not in splits:
+    if not class_names or (is_trainable and (len(class_names) < 2 or "train" not in splits)):
         raise InputError(
             f"{source}: at least 2 species with training and test recordings are required, but found "
             f"{class_names} in the splits {sorted(splits)}; {len(skipped)} of {len(recordings)} "
@@ -222,7 +234,11 @@ def _list_split_warnings(splits: dict[str, list[Decoded]], class_names: list[str
                 f"{len(shared)} files, such as {min(shared)}, have segments in both the {first} and "
                 f"the {second} split, so a model can recognise the recording by its background"
             )
-    if untrained := set(class_names) - {decoded.recording.species for decoded in splits["train"]}:
+    if "train" not in splits:
+        warnings.append(
+            "no recording is in the training split, so only `evaluate --data` can use the data set"
+        )
+    elif untrained := set(class_names) - {decoded.recording.species for decoded in splits["train"]}:
         warnings.append(f"the species {sorted(untrained)} have no training clips")
     return warnings
 

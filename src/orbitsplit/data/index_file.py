@@ -74,6 +74,11 @@ def _number_sensors(table: Table) -> list[int | None]:
     if any(_NUMERIC_LABEL.fullmatch(label) for label in labels):
         indices: list[int | None] = parse_node_column(table, "sensor").tolist()
         return indices
+    return [*rank_sensor_names(labels)]
+
+
+def rank_sensor_names(labels: list[str]) -> list[int]:
+    """Return each label's alphabetical rank among the distinct names."""
     labels = unify_spellings(labels)
     ranks = {
         label: rank for rank, label in enumerate(sorted(set(labels), key=_get_alphabetical_key))

@@ -18,14 +18,10 @@ _SEPARATOR = re.compile(rf"(?:[;|]|,(?!\s)){_OUTSIDE_PARENTHESES}")
 # These also occur within names, as in "Owl, Tawny".
 _POSSIBLE_SEPARATOR = re.compile(rf"(?:[,+&]|\sand\s){_OUTSIDE_PARENTHESES}")
 _GROUPED_NUMBER = re.compile(r"[1-9]\d{0,2}(,\d{3})+")
-_SPECIES_CODE = re.compile(r"[a-z]{6}|[a-z]{0,6}\d+|[A-Z]{4}")  # eBird's, or a banding code
-# Words of species' names that have the form of a code.
-_ADJECTIVE = re.compile(
-    "common|lesser|little|golden|yellow|purple|silver|rufous|sombre|banded|barred|hooded|masked|"
-    "horned|tufted|alpine|arctic|desert|forest|jungle|island|meadow|garden|willow|indian|"
-    "barn|blue|bush|cave|gray|grey|king|pied|pine|reed|rock|sand|snow|song|tree|wood",
-    re.IGNORECASE,
-)
+_POSSIBLE_CODE = re.compile(r"[a-z]{6}|[a-z]{0,6}\d+|[A-Z]{4}")  # eBird's, an id or a banding code
+# Only a word of this form becomes a species although it is no label alone.
+_SPECIES_CODE = re.compile(r"[a-z]{6}\d?|[xy]\d{5}|[A-Z]{4}")
+_COMMON_NAME_PREFIX = "common"  # It has the form of an eBird code, but is none.
 _MIN_CODE_FRACTION = 0.8  # An eBird code can also be a word, such as "veery".
 
 
@@ -91,7 +87,7 @@ def _denies_call(name: str) -> bool:
 
 
 def _is_code(word: str) -> bool:
-    return bool(_SPECIES_CODE.fullmatch(word)) and not _ADJECTIVE.fullmatch(word)
+    return bool(_POSSIBLE_CODE.fullmatch(word)) and word != _COMMON_NAME_PREFIX
 
 
 def _split_explicit_list(label: str) -> list[str]:
@@ -113,12 +109,16 @@ class _Vocabulary:
         self.has_codes = code_count >= _MIN_CODE_FRACTION * len(words) and any(
             word != item and word in items for item in items for word in item.split()
         )
-        # "cuckoo shrike" beside "cuckoo" has the form of codes too, but none of these signs.
+        # Words such as "cuckoo shrike" have the form of codes too. A space separates species only
+        # if one label consists of other labels, or of codes of which one can be no word.
         self._has_certain_codes = self.has_codes and any(
-            (len(item_words) > 2 and not _ADJECTIVE.fullmatch(item_words[0]))
-            or any(_is_code(word) and word[-1].isdigit() for word in item_words)
-            or (len(item_words) == 2 and all(map(self._is_known, item_words)))
+            all(map(self._is_known, item_words))
+            or (
+                all(map(_SPECIES_CODE.fullmatch, item_words))
+                and any(word[-1].isdigit() for word in item_words)
+            )
             for item_words in map(str.split, items)
+            if len(item_words) > 1
         )
 
     def split_label(self, recording: Recording) -> list[str]:
@@ -141,12 +141,16 @@ class _Vocabulary:
         if len(parts) > 1 and any(map(self._is_known, parts)):
             return parts if all(map(self._is_known, parts)) else None
         words = item.split()
-        are_codes = [_is_code(w) or self._is_known(w) for w in words]
-        is_name = len(words) > 1 and _ADJECTIVE.fullmatch(words[0]) and not self._is_known(words[0])
         may_be_codes = self._has_certain_codes or (self.has_codes and not is_directory)
-        if may_be_codes and not is_name and item in (item.lower(), item.upper()) and any(are_codes):
-            is_list = all(are_codes) and (self._has_certain_codes or len(words) == 1)
-            return words if is_list else None
+        if (
+            may_be_codes
+            and len(words) > 1
+            and words[0] != _COMMON_NAME_PREFIX
+            and item in (item.lower(), item.upper())
+            and any(_is_code(word) or self._is_known(word) for word in words)
+        ):
+            are_species = (self._is_known(w) or _SPECIES_CODE.fullmatch(w) for w in words)
+            return words if self._has_certain_codes and all(are_species) else None
         if len(set(map(normalize_name, words))) > 1 and all(map(self._is_known, words)):
             return words if item.islower() else None
         return [item]

@@ -8,7 +8,7 @@ MAX_RECORDING_COUNT = 5_000_000
 TEXT_SUFFIXES = (".txt", ".tsv", ".csv", ".aup3", ".json", ".xml")
 SPLIT_NAMES = {
     **dict.fromkeys(("train", "training"), "train"),
-    **dict.fromkeys(("validation", "valid", "val", "dev"), "validation"),
+    **dict.fromkeys(("validation", "valid", "val", "dev", "development"), "validation"),
     **dict.fromkeys(("test", "testing", "eval", "evaluation", "holdout", "heldout"), "test"),
 }
 
@@ -28,8 +28,12 @@ class Recording:
     split: str | None = None
     skip_reason: str = ""
     is_unannotated_time: bool = False
-    is_labelled_by_directory: bool = False
+    species_depth: int | None = None  # of the directory in `name` that gave the species
     warning: str = ""
+
+    @property
+    def is_labelled_by_directory(self) -> bool:
+        return self.species_depth is not None
 
     @property
     def label(self) -> str:

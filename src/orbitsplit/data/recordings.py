@@ -7,9 +7,14 @@ from pathlib import Path
 
 from orbitsplit.data.annotated_files import assign_recordings
 from orbitsplit.data.annotations import detect_format, read_audacity_labels, read_raven_table
-from orbitsplit.data.directory_layout import assign_directory_splits, label_by_directory
+from orbitsplit.data.directory_layout import (
+    apply_layout,
+    assign_directory_splits,
+    label_by_directory,
+)
 from orbitsplit.data.index_file import read_index
 from orbitsplit.data.label_text import expand_labels
+from orbitsplit.data.layout_template import LayoutTemplate
 from orbitsplit.data.recording import TEXT_SUFFIXES, Recording
 from orbitsplit.data.recording_finder import AUDIO_SUFFIXES, RecordingFinder
 from orbitsplit.errors import InputError
@@ -20,23 +25,31 @@ _NO_RECORDING_REASON = (
     "no recording named {} was found in a directory of its site; if it is elsewhere, put the "
     "annotation file beside or above it"
 )
+_UNMATCHED_REASON = _NO_RECORDING_REASON.format("like this file")
 
 
 def find_recordings(
     source: Path,
     *,
+    layout: str | None = None,
     label_column: str | None = None,
     no_call_class: str | None = None,
     ignore_annotations: bool = False,
     ignore_split_directories: bool = False,
 ) -> list[Recording]:
     """Return every file or segment that `source` holds or lists, whether or not it is usable."""
+    template = None if layout is None else LayoutTemplate(layout)
+    if template and not source.is_dir():
+        raise InputError(f"{source}: layout = {layout!r} needs a directory as the source")
     if source.is_dir():
-        recordings, layout_error = label_by_directory(source)
+        recordings, layout_error = label_by_directory(source, template)
         if not ignore_annotations:
             paths = [recording.path for recording in recordings]
             recordings = _apply_annotations(source, recordings, paths, label_column)
-        if layout_error and all(recording.skip_reason for recording in recordings):
+        # An annotation file without a recording is the likelier cause, and is named as skipped.
+        if layout_error and not any(
+            row.segment_s or row.skip_reason in ("", _UNMATCHED_REASON) for row in recordings
+        ):
             raise layout_error
     elif source.suffix.lower() in AUDIO_SUFFIXES:
         raise InputError(
@@ -53,8 +66,10 @@ def find_recordings(
     if not recordings:
         raise InputError(f"{source}: no files found")
     recordings = expand_labels(recordings, no_call_class)
+    if template:
+        recordings = apply_layout(recordings, template)
     if source.is_dir() and not ignore_split_directories:
-        recordings = assign_directory_splits(recordings)
+        recordings = assign_directory_splits(recordings, template)
     if no_call_class is not None:
         recordings = _add_unannotated_time(source, recordings, no_call_class)
     species = unify_spellings(recording.species for recording in recordings)
@@ -107,7 +122,7 @@ def _apply_annotations(
     if not lists_other_files:
         return segments
     if not any(segment.segment_s for segment in segments):
-        reasons = dict.fromkeys(formats, _NO_RECORDING_REASON.format("like this file"))
+        reasons = dict.fromkeys(formats, _UNMATCHED_REASON)
         reasons |= dict.fromkeys(used_paths, _NO_CALL_REASON)
         return [
             replace(file, skip_reason=file.skip_reason and reasons.get(file.path, file.skip_reason))
@@ -129,7 +144,7 @@ def _read_unmatched_labels(source: Path) -> list[Recording]:
         read_audacity_labels(source)
     except InputError:
         return read_index(source)
-    reason = _NO_RECORDING_REASON.format("like this file")
+    reason = _UNMATCHED_REASON
     return [Recording(source, source.name, "", skip_reason=reason)]
 
 
