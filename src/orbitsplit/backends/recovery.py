@@ -197,14 +197,14 @@ def describe_unconfirmed(output_directory: Path) -> list[str]:
 
 
 def extract_checkpoint_disks(run_directory: Path, directory: Path) -> None:
-    """Write the nodes' disks in the run's only checkpoint to `nodes/` of `directory`."""
+    """Write the nodes' disks in the run's last checkpoint to `nodes/` of `directory`."""
     # These import the whole simulation, which would double the time of a small run's recovery.
     from orbitsplit.backends.host_files import LogFiles
     from orbitsplit.simulation.state_files import StateReader
 
     files = LogFiles(run_directory, open_limit=0)
     (directory / NODE_DIRECTORY).mkdir()
-    for path in run_directory.glob(f"{CHECKPOINT_DIRECTORY}/[0-9]*/"):
+    for path in sorted(run_directory.glob(f"{CHECKPOINT_DIRECTORY}/[0-9]*/"))[-1:]:
         reader = StateReader(files, f"{CHECKPOINT_DIRECTORY}/{path.name}", {})
         file_names = {entry.name: entry.name for entry in path.iterdir()} | reader.file_names
         for name in sorted(file_names, key=file_names.__getitem__):

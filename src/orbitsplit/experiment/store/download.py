@@ -5,6 +5,7 @@ stamp is written again, so an interrupted or outdated index costs only time.
 """
 
 import contextlib
+import errno
 import hashlib
 import itertools
 import os
@@ -18,9 +19,12 @@ from orbitsplit.experiment.store.concurrency import call_concurrently
 from orbitsplit.experiment.store.errors import DamagedObjectError, ObjectNotFoundError
 from orbitsplit.experiment.store.interface import Store
 from orbitsplit.experiment.store.manifest import Extent, FileEntry, Manifest, read_manifest
+from orbitsplit.records.checksums import ignore_absence
 from orbitsplit.records.files import (
+    KnownDigests,
     add_path_to_errors,
     flush_file_system,
+    get_stamp,
     sync_paths,
     write_atomically,
 )
@@ -31,6 +35,7 @@ INDEX_FILE = ".orbitsplit-index"
 MAX_READ_BYTE_COUNT = 8 << 20
 MAX_SKIPPED_BYTE_COUNT = 256 << 10  # A second request costs more than a gap of this length.
 _MIN_FLUSHED_FILE_COUNT = 64
+_BLOCK_BYTE_COUNT = 256 << 10
 _ChangeStamp = tuple[int, int, int]  # a file's inode, change time and size
 _Index = dict[bytes, tuple[_ChangeStamp, FileEntry]]
 
@@ -56,7 +61,7 @@ def update_directory(store: Store, manifest: Manifest, directory: Path) -> None:
     directory.parent.mkdir(parents=True, exist_ok=True)
     create_shared_directory(directory)
     index = _read_index(directory)
-    parents = _list_parents([*manifest.files, *(f"{name}/" for name in manifest.empty_directories)])
+    parents = list_parents(manifest.files, manifest.empty_directories)
     stamps, existing_parents = _remove_obsolete_entries(directory, manifest.files, parents)
     for parent in sorted(parents - existing_parents):
         create_shared_directory(directory / parent)
@@ -71,9 +76,47 @@ def update_directory(store: Store, manifest: Manifest, directory: Path) -> None:
     if len(kept_counts) >= _MIN_FLUSHED_FILE_COUNT:
         flush_file_system(directory)
     sync_paths([directory / name for name in (*kept_counts, *parents, "")])
-    stamps |= {name: _get_stamp(os.stat(f"{directory}/{name}")) for name in kept_counts}
+    stamps |= {name: _get_change_stamp(os.stat(f"{directory}/{name}")) for name in kept_counts}
     index = {os.fsencode(name): (stamps[name], entry) for name, entry in manifest.files.items()}
     write_atomically(directory / INDEX_FILE, msgspec.msgpack.encode(index))
+
+
+def list_known_digests(manifest: Manifest, directory: Path) -> KnownDigests:
+    """Return the manifest's digests, for the files of `directory` as they are now."""
+    digests = {}
+    for name, entry in manifest.files.items():
+        with contextlib.suppress(FileNotFoundError):
+            digests[name] = get_stamp(os.stat(f"{directory}/{name}")), entry.sha256.hex()
+    return digests
+
+
+def verify_directory(store: Store, manifest: Manifest, directory: Path) -> None:
+    """Read the files of `update_directory` back from their device, and write damaged ones again.
+
+    Call it before the packs are deleted. Raise OSError if the device damages a file twice.
+    """
+    if damaged_names := _list_damaged_files(manifest.files, directory):
+        remove_entries(directory, damaged_names)
+        update_directory(store, manifest, directory)
+        files = {name: manifest.files[name] for name in damaged_names}
+        if names := _list_damaged_files(files, directory):
+            raise OSError(errno.EIO, "the disk has damaged it twice", str(directory / names[0]))
+
+
+def _list_damaged_files(files: Mapping[str, FileEntry], directory: Path) -> list[str]:
+    intact_names = set()
+
+    def check_file(name: str) -> None:
+        with ignore_absence(), open(f"{directory}/{name}", "rb", buffering=0) as stream:
+            os.posix_fadvise(stream.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+            file_hash = hashlib.sha256()
+            while content := stream.read(_BLOCK_BYTE_COUNT):
+                file_hash.update(content)
+            if file_hash.digest() == files[name].sha256:
+                intact_names.add(name)
+
+    call_concurrently(check_file, files)
+    return sorted(files.keys() - intact_names)
 
 
 def read_extents(store: Store, extents: list[Extent]) -> Iterator[tuple[Extent, memoryview]]:
@@ -166,9 +209,10 @@ def _is_prefix(present: FileEntry, entry: FileEntry) -> bool:
     )
 
 
-def _list_parents(names: Iterable[str]) -> set[str]:
+def list_parents(file_names: Iterable[str], empty_directories: Iterable[str]) -> set[str]:
+    """Return every directory of the tree that has those entries."""
     parents = set()
-    for name in {name.rpartition("/")[0] for name in names}:
+    for name in {*(name.rpartition("/")[0] for name in file_names), *empty_directories}:
         while name:
             parents.add(name)
             name = name.rpartition("/")[0]
@@ -187,13 +231,13 @@ def _remove_obsolete_entries(
                 existing_parents.add(name)
                 pending_prefixes.append(f"{name}/")
             elif name in files and entry.is_file(follow_symlinks=False):
-                stamps[name] = _get_stamp(entry.stat())
+                stamps[name] = _get_change_stamp(entry.stat())
             elif name != INDEX_FILE:
                 remove_entries(directory, [name])
     return stamps, existing_parents
 
 
-def _get_stamp(status: os.stat_result) -> _ChangeStamp:
+def _get_change_stamp(status: os.stat_result) -> _ChangeStamp:
     return status.st_ino, status.st_ctime_ns, status.st_size
 
 

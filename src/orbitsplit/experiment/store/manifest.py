@@ -4,6 +4,7 @@ A manifest is created after its packs, so an interrupted upload leaves none that
 """
 
 import hashlib
+import itertools
 import os
 import zlib
 from dataclasses import dataclass, field
@@ -28,11 +29,15 @@ class FileEntry(msgspec.Struct, array_like=True, frozen=True, gc=False):
     access: Access
     modified_ns: int
     extents: tuple[Extent, ...]
-    sha256: bytes = b""  # of the whole file; empty for the prefix of a file that grows
+    sha256: bytes  # of the whole file
 
     @property
     def byte_count(self) -> int:
         return sum(extent.byte_count for extent in self.extents)
+
+    def list_boundaries(self) -> list[int]:
+        """Return the offset of each extent's end."""
+        return list(itertools.accumulate(extent.byte_count for extent in self.extents))
 
 
 @dataclass

@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+import io
 import os
 import stat
 import uuid
@@ -9,6 +10,7 @@ from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
+from typing import BinaryIO
 
 from orbitsplit.experiment.store.concurrency import RequestGroup
 from orbitsplit.experiment.store.errors import ObjectNotFoundError
@@ -21,6 +23,8 @@ MAX_PACK_BYTE_COUNT = 16 << 20
 MAX_EXTENT_BYTE_COUNT = 1 << 20  # A node's disk divides a long value at the same interval.
 UPLOAD_THREAD_COUNT = 4
 _READ_BITS = stat.S_IRGRP | stat.S_IROTH
+# It gets a file's descriptor, and returns the offsets at which an extent must begin.
+BoundaryFinder = Callable[[int], Iterable[int]]
 
 
 @dataclass
@@ -36,71 +40,69 @@ class PackWriter:
     Files with different readers get different packs, so that no pack is more readable than its files.
     """
 
-    def __init__(self, store: Store, stored_entries: Iterable[FileEntry] = ()) -> None:
-        self._store = store
+    def __init__(self, store: Store, prefix: str, stored_entries: Iterable[FileEntry] = ()) -> None:
+        """The key of each new pack begins with `prefix`. The bytes of `stored_entries` need none."""
+        self._store, self._prefix = store, prefix
         self._requests = RequestGroup(UPLOAD_THREAD_COUNT)
-        self._open_packs: dict[tuple[str, Access], _OpenPack] = {}
+        self._open_packs: dict[Access, _OpenPack] = {}
         self._extents: dict[Access, dict[bytes, Extent]] = {}  # by readers, then by SHA-256
         for entry in stored_entries:
-            extents = self._extents.setdefault(get_pack_access(entry.access), {})
-            extents.update((extent.sha256, extent) for extent in entry.extents)
+            extents = self._extents.setdefault(_get_pack_access(entry.access), {})
+            for extent in entry.extents:
+                extents[extent.sha256] = extent
 
     def __enter__(self) -> "PackWriter":
         return self
 
     def __exit__(self, error_class: type[BaseException] | None, *_: object) -> None:
         with self._requests:
-            for prefix, access in () if error_class else list(self._open_packs):
-                self._close_pack(prefix, access)
+            for access in () if error_class else list(self._open_packs):
+                self._close_pack(access)
 
-    def write_content(self, content: bytes, prefix: str, access: Access) -> tuple[Extent, ...]:
-        """Return the extents of `content`. The key of a new pack begins with `prefix`."""
-        access, step = get_pack_access(access), MAX_EXTENT_BYTE_COUNT
-        return tuple(
-            self._write_extent(content[start : start + step], prefix, access)
-            for start in range(0, len(content), step)
-        )
-
-    def write_file(
-        self,
-        path: Path,
-        prefix: str,
-        find_boundaries: Callable[[int], Iterable[int]] = lambda _: (),
+    def write_content(
+        self, content: bytes, access: Access, modified_ns: int, boundaries: Iterable[int] = ()
     ) -> FileEntry:
-        """`find_boundaries` gets a descriptor, and returns offsets at which an extent must begin."""
+        """An extent begins at each offset of `boundaries`."""
+        lengths = list(_list_extent_lengths(boundaries, len(content)))
+        return self._write_stream(io.BytesIO(content), lengths, access, modified_ns)
+
+    def write_file(self, path: Path, find_boundaries: BoundaryFinder = lambda _: ()) -> FileEntry:
         with add_path_to_errors(path), path.open("rb", buffering=0) as stream:
             status, access = os.fstat(stream.fileno()), read_access(stream.fileno())
-            boundaries = find_boundaries(stream.fileno())
-            byte_counts = list(_list_extent_lengths(boundaries, status.st_size))
-            extents, file_hash = list[Extent](), hashlib.sha256()
-            for byte_count in byte_counts:
-                extents += self.write_content(content := stream.read(byte_count), prefix, access)
-                if len(byte_counts) > 1:
-                    file_hash.update(content)
-        is_hashed = len(byte_counts) == len(extents) == 1
-        digest = extents[0].sha256 if is_hashed else file_hash.digest()
-        return FileEntry(access, status.st_mtime_ns, tuple(extents), digest)
+            lengths = list(_list_extent_lengths(find_boundaries(stream.fileno()), status.st_size))
+            return self._write_stream(stream, lengths, access, status.st_mtime_ns)
 
-    def _write_extent(self, content: bytes, prefix: str, access: Access) -> Extent:
+    def _write_stream(
+        self, stream: BinaryIO, lengths: list[int], access: Access, modified_ns: int
+    ) -> FileEntry:
+        extents, file_hash, pack_access = [], hashlib.sha256(), _get_pack_access(access)
+        for byte_count in lengths:
+            extents.append(self._write_extent(content := stream.read(byte_count), pack_access))
+            if len(lengths) > 1:
+                file_hash.update(content)
+        digest = extents[0].sha256 if len(lengths) == 1 else file_hash.digest()
+        return FileEntry(access, modified_ns, tuple(extents), digest)
+
+    def _write_extent(self, content: bytes, access: Access) -> Extent:
         digest, extents = hashlib.sha256(content).digest(), self._extents.setdefault(access, {})
         if digest not in extents:
-            if (pack := self._open_packs.get((prefix, access))) is None:
-                pack = self._open_packs[prefix, access] = _OpenPack(prefix + uuid.uuid4().hex)
+            if (pack := self._open_packs.get(access)) is None:
+                pack = self._open_packs[access] = _OpenPack(self._prefix + uuid.uuid4().hex)
             extents[digest] = Extent(pack.key, pack.byte_count, len(content), digest)
             pack.parts.append(content)
             pack.byte_count += len(content)
             if pack.byte_count >= MAX_PACK_BYTE_COUNT:
-                self._close_pack(prefix, access)
+                self._close_pack(access)
         return extents[digest]
 
-    def _close_pack(self, prefix: str, access: Access) -> None:
+    def _close_pack(self, access: Access) -> None:
         """A pack's key is random, so a store that already has it has this pack."""
-        pack = self._open_packs.pop((prefix, access))
+        pack = self._open_packs.pop(access)
         content = b"".join(pack.parts)
         self._requests.start_call(partial(self._store.create_object, pack.key, content, access))
 
 
-def get_pack_access(access: Access) -> Access:
+def _get_pack_access(access: Access) -> Access:
     return Access(access.mode & _READ_BITS | stat.S_IRUSR | stat.S_IWUSR, access.group_id)
 
 
@@ -128,15 +130,15 @@ def upload_directory(
     key: str,
     directory: Path,
     names: Iterable[str] | None = None,
-    add_file: Callable[[PackWriter, Path, str], FileEntry] = PackWriter.write_file,
+    add_file: Callable[[PackWriter, Path], FileEntry] = PackWriter.write_file,
 ) -> None:
     """Store the trees `names`, or all of `directory`, with the manifest `key`, unless that exists."""
     with contextlib.suppress(ObjectNotFoundError):
         store.read_object(key, 0, 1)
         return
     file_names, empty_directories = list_tree(directory, names)
-    with PackWriter(store) as writer:
-        files = {name: add_file(writer, directory / name, f"{key}.packs/") for name in file_names}
+    with PackWriter(store, f"{key}.packs/") as writer:
+        files = {name: add_file(writer, directory / name) for name in file_names}
     store.create_object(key, encode_manifest(Manifest("", files, empty_directories)))
 
 

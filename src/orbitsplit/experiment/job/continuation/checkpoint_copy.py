@@ -11,14 +11,13 @@ import os
 import shutil
 import uuid
 import zlib
-from collections.abc import Callable, Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Mapping
 from pathlib import Path
 from typing import Generic, TypeVar
 
 import msgspec
 from msgspec.structs import replace
 
-from orbitsplit.backends.host_files import LogFiles
 from orbitsplit.backends.recovery import extract_checkpoint_disks
 from orbitsplit.backends.remote.archive import Archive, compress_content, unpack_files
 from orbitsplit.errors import InputError, JobError, RestartError
@@ -26,8 +25,16 @@ from orbitsplit.experiment.job.checkpoint_retention import select_start_points
 from orbitsplit.experiment.job.checkpoint_store import Checkpoint, CheckpointStore
 from orbitsplit.experiment.job.continuation.backup import copy_log_prefixes
 from orbitsplit.experiment.job.continuation.installation import create_staging_directory
+from orbitsplit.experiment.job.continuation.portable_checkpoints import (
+    format_manifest_name,
+    list_usable_checkpoints,
+    list_whole_files,
+    read_frames,
+    read_range,
+    read_state_file,
+    restore_merged_payloads,
+)
 from orbitsplit.experiment.job.continuation.received_records import accept_staged_records
-from orbitsplit.experiment.job.continuation.replay import has_resumed_cold
 from orbitsplit.experiment.job.output_directory import copy_settings, write_json
 from orbitsplit.records import layout
 from orbitsplit.records.checksums import (
@@ -47,19 +54,13 @@ from orbitsplit.records.files import (
     write_atomically,
 )
 from orbitsplit.records.layout import find_last_checkpoint
-from orbitsplit.records.log import decode_rows, has_intact_frames
-from orbitsplit.records.ownership import list_entries, remove_entries
+from orbitsplit.records.ownership import remove_entries
 from orbitsplit.records.permissions import create_shared_directory
-from orbitsplit.records.run import Run
 from orbitsplit.simulation.state_files import (
     decode_checked,
-    has_valid_checksum,
-    read_blob_file,
-    read_checked,
 )
 
 _DAMAGE_ERRORS = (msgspec.DecodeError, UnicodeDecodeError, zlib.error, FileNotFoundError, KeyError)
-_OPTIONAL_NAMES = (layout.REPLAY_FAILURE_FILE, layout.MIGRATED_SUM_FILE)
 # A blob that has lasted for this many versions, as a frozen model's archive does, is sent no more.
 _LASTING_VERSION_COUNT = 16
 _BLOB_AGE_PREFIX = "since:"
@@ -112,7 +113,7 @@ class SavedState(msgspec.Struct):
 
     def read_checkpoint(self, name: str) -> Checkpoint:
         checkpoint: Checkpoint = decode_checked(
-            self.read_file(_format_manifest_name(name)), Checkpoint
+            self.read_file(format_manifest_name(name)), Checkpoint
         )
         return checkpoint
 
@@ -191,7 +192,7 @@ def read_update(
     `convert_addition` gets a file's name, an offset and the checked bytes from there. With
     `has_start_points`, the additions include the earlier checkpoints that the result will have.
     """
-    for name, checkpoint in _list_usable_checkpoints(directory, saved_name):
+    for name, checkpoint in list_usable_checkpoints(directory, saved_name):
         update = CheckpointUpdate[_Addition](name, {}, {}, {}, b"")
         # A file that the update needs may be damaged, or be deleted meanwhile.
         with contextlib.suppress(InputError, JobError, OSError, ValueError, msgspec.DecodeError):
@@ -200,19 +201,6 @@ def read_update(
             )
             return update
     return None
-
-
-def _list_usable_checkpoints(directory: Path, saved_name: str) -> Iterator[tuple[str, Checkpoint]]:
-    """Yield the last first. One that is incomplete, or is no start for an extended job, is omitted."""
-    with contextlib.suppress(FileNotFoundError):
-        names = filter(str.isdigit, os.listdir(directory / layout.CHECKPOINT_DIRECTORY))
-        for name in sorted((name for name in names if name > saved_name), reverse=True):
-            with contextlib.suppress(InputError, JobError, OSError):
-                checkpoint: Checkpoint = read_checked(
-                    LogFiles(directory, 0), _format_manifest_name(name), Checkpoint
-                )
-                if not (checkpoint.is_stopped or _is_undone(directory, checkpoint)):
-                    yield name, checkpoint
 
 
 def _fill_update(
@@ -234,17 +222,17 @@ def _fill_update(
         update.checksums[path] = digest
         return add_content(path, content)
 
-    whole_paths = _list_whole_files(directory)
+    whole_paths = list_whole_files(directory)
     checker = RecordChecker(directory)  # After the listing, so that it has each file's line.
     sizes = {key: size for key, size in byte_counts.items() if not key.startswith(_BLOB_AGE_PREFIX)}
     sizes |= _count_covered_bytes(checkpoint)
     for path, size in checkpoint.log_byte_counts.items():
         if size != byte_counts.get(path):
             start = byte_counts.get(path, 0)
-            add_content(path, _read_frames(directory / path, start, size), start)
+            add_content(path, read_frames(directory / path, start, size), start)
     with contextlib.suppress(FileNotFoundError):  # It is a cache, which a restore checks.
         start = sizes.get(path := layout.PARTIAL_CONTACTS_FILE, 0)
-        if content := _read_range(directory / path, start, checkpoint.contact_position.byte_count):
+        if content := read_range(directory / path, start, checkpoint.contact_position.byte_count):
             sizes[path] = add_content(path, content, start)
     for path in whole_paths:
         if path not in sizes:
@@ -252,18 +240,18 @@ def _fill_update(
     for path in _list_start_point_files(directory, checkpoint) if has_start_points else ():
         if path not in sizes:
             with contextlib.suppress(JobError, FileNotFoundError):  # Those are optional.
-                sizes[path] = add_content(path, _read_state_file(directory, path))
+                sizes[path] = add_content(path, read_state_file(directory, path))
     for path in set(checkpoint.list_blob_names()) - sizes.keys():
         first_count = byte_counts.get(_BLOB_AGE_PREFIX + path, checkpoint.version_count)
         if checkpoint.version_count - first_count >= _LASTING_VERSION_COUNT:
-            sizes[path] = add_content(path, _read_state_file(directory, path))
+            sizes[path] = add_content(path, read_state_file(directory, path))
         else:
             sizes[_BLOB_AGE_PREFIX + path] = first_count
     numbers = range(byte_counts.get(layout.VERSION_DIRECTORY, 0), checkpoint.version_count)
     for path in itertools.chain.from_iterable(map(checker.list_version_files, numbers)):
         add_record(path)
     state: Archive = {
-        path: compress_content(_read_state_file(directory, path))
+        path: compress_content(read_state_file(directory, path))
         for path in checkpoint.list_paths()
         if path not in sizes
     }
@@ -278,7 +266,7 @@ def _fill_update(
 
 def _list_start_point_files(directory: Path, last: Checkpoint) -> set[str]:
     earlier = [
-        item for _, item in _list_usable_checkpoints(directory, "") if item.time_us < last.time_us
+        item for _, item in list_usable_checkpoints(directory, "") if item.time_us < last.time_us
     ]
     start_points = select_start_points([*reversed(earlier), last])[:-1]
     return {path for item in start_points for path in item.list_paths() if not is_appended(path)}
@@ -328,9 +316,9 @@ class CheckpointCopy:
 
         It can then be restored only in a directory with those records.
         """
-        for name, checkpoint in _list_usable_checkpoints(run_directory, ""):
+        for name, checkpoint in list_usable_checkpoints(run_directory, ""):
             self.name, self._byte_counts = name, _count_covered_bytes(checkpoint)
-            self._manifest = (run_directory / _format_manifest_name(name)).read_bytes()
+            self._manifest = (run_directory / format_manifest_name(name)).read_bytes()
             self._base = _Base(name, self._manifest)
             return
 
@@ -358,11 +346,11 @@ class CheckpointCopy:
 
     def _has_checkpoint(self, run_directory: Path) -> bool:
         with contextlib.suppress(FileNotFoundError):
-            return (run_directory / _format_manifest_name(self.name)).read_bytes() == self._manifest
+            return (run_directory / format_manifest_name(self.name)).read_bytes() == self._manifest
         return False
 
     def _write_state(self, checkpoint_name: str, saved: SavedState) -> None:
-        manifest = saved.read_file(_format_manifest_name(checkpoint_name))
+        manifest = saved.read_file(format_manifest_name(checkpoint_name))
         state_name = f"{checkpoint_name}{layout.CHECKPOINT_COPY_SUFFIX}"
         write_atomically(self._directory / state_name, saved.encode(), sync=True)
         for parent in self._directory.parents[:2]:
@@ -414,7 +402,7 @@ def restore_checkpoint_copy(run_directory: Path) -> None:
         store = CheckpointStore(staging := create_staging_directory(run_directory))
         with contextlib.suppress(*_DAMAGE_ERRORS, InputError, JobError):
             unpack_checkpoint(state_path, staging)
-            _restore_merged_payloads(staging)
+            restore_merged_payloads(staging)
             store.load_checkpoints()
             if store.checkpoints:
                 extract_checkpoint_disks(staging, staging)  # They replace the run's own disks.
@@ -454,7 +442,7 @@ def unpack_readable_copy(run_directory: Path, directory: Path) -> bool:
         directory.mkdir()
         try:
             saved = _unpack_copy(state_path, directory)
-            _restore_merged_payloads(directory)
+            restore_merged_payloads(directory)
             if saved.tree_name:  # An increment's archive has checksums of its own.
                 last = saved.read_checkpoint(state_path.stem)
                 if name := RecordChecker(directory).find_defect(
@@ -474,18 +462,6 @@ def _complete_unpacked_copy(run_directory: Path, directory: Path) -> None:
     """Add the files that a reader needs to `directory`, which has the run's unpacked copy."""
     copy_settings(run_directory, directory)
     write_json(directory / layout.UNPACKED_COPY_FILE, {"format_version": FORMAT_VERSION})
-
-
-def _is_undone(directory: Path, checkpoint: Checkpoint) -> bool:
-    """Return whether a continuation returns to the time before a fault that `checkpoint` follows."""
-    if not checkpoint.has_unplanned_faults:
-        return False
-    path, byte_count = directory / layout.EVENT_LOG, checkpoint.log_byte_counts[layout.EVENT_LOG]
-    return not has_resumed_cold(decode_rows(path, _read_frames(path, 0, byte_count)))
-
-
-def _format_manifest_name(checkpoint_name: str) -> str:
-    return f"{layout.CHECKPOINT_DIRECTORY}/{checkpoint_name}/{layout.CHECKPOINT_MANIFEST_FILE}"
 
 
 def _find_state_path(run_directory: Path) -> Path | None:
@@ -513,7 +489,7 @@ def _unpack_start_point(state_path: Path, directory: Path) -> None:
         for checkpoint in store.checkpoints[-1:]:
             byte_counts = _count_covered_bytes(checkpoint)
             names = {*list_copied_names(byte_counts), *checkpoint.list_paths()}
-            _copy_records(tree, directory, [*names, *_list_whole_files(tree)], byte_counts)
+            _copy_records(tree, directory, [*names, *list_whole_files(tree)], byte_counts)
             (directory / layout.CLOCK_FILE).write_bytes(Clock(int(state_path.stem)).encode())
             with contextlib.suppress(FileNotFoundError):
                 shutil.copy(state_path.parents[2] / layout.MACHINE_FILE, directory)
@@ -521,7 +497,7 @@ def _unpack_start_point(state_path: Path, directory: Path) -> None:
 
 
 def _copy_base(base: _Base, run_directory: Path, directory: Path) -> None:
-    if (run_directory / _format_manifest_name(base.name)).read_bytes() != base.manifest:
+    if (run_directory / format_manifest_name(base.name)).read_bytes() != base.manifest:
         raise FileNotFoundError(f"{run_directory} has another checkpoint {base.name}")
     checkpoint: Checkpoint = decode_checked(base.manifest, Checkpoint)
     byte_counts = _count_covered_bytes(checkpoint)
@@ -542,55 +518,6 @@ def _copy_records(
             link_or_copy_file(source / name, directory / name)
     checksums = read_checksums(source)
     append_checksums(directory, {name: checksums[name] for name in names if name in checksums})
-
-
-def _restore_merged_payloads(directory: Path) -> None:
-    """A commit can replace the file of a contribution's id after it was copied."""
-    if not (directory / layout.PAYLOAD_DIGEST_DIRECTORY).exists():
-        return
-    checksums, replaced = read_checksums(directory), dict[str, str]()
-    for manifest in Run(directory).manifests:
-        for entry in manifest["contributions"]:
-            name = f"{layout.PAYLOAD_DIGEST_DIRECTORY}/{entry['payload_digest']}.safetensors"
-            if (directory / name).exists():
-                id_name = f"{layout.PAYLOAD_DIRECTORY}/{entry['id']}.safetensors"
-                (directory / id_name).unlink(missing_ok=True)  # It may be a link into the copy.
-                shutil.copyfile(directory / name, directory / id_name)
-                replaced |= {id_name: checksums[name]} if name in checksums else {}
-    if replaced:
-        append_checksums(directory, replaced)
-
-
-def _list_whole_files(directory: Path) -> list[str]:
-    """Return the files, other than versions, that are written at once and so are copied once."""
-    payload_names = list_entries(directory, layout.PAYLOAD_DIRECTORY).own
-    return [
-        layout.RUN_FILE,
-        *(name for name in _OPTIONAL_NAMES if (directory / name).exists()),
-        *(name for name in payload_names if not os.path.basename(name).startswith(".")),
-    ]
-
-
-def _read_frames(path: Path, start: int, stop: int) -> bytes:
-    content = _read_range(path, start, stop)
-    if stop < start or not has_intact_frames(content, stop - start):
-        raise JobError(f"{path} lacks valid frames from byte {start} to byte {stop}")
-    return content
-
-
-def _read_range(path: Path, start: int, stop: int) -> bytes:
-    with path.open("rb") as stream:
-        stream.seek(start)
-        return stream.read(max(stop - start, 0))
-
-
-def _read_state_file(directory: Path, name: str) -> bytes:
-    """Return a checkpoint's file or blob. Raise JobError if it is damaged."""
-    if not has_valid_checksum(content := (directory / name).read_bytes()):
-        if os.path.dirname(name) != layout.CHECKPOINT_BLOB_DIRECTORY:
-            raise JobError(f"{name} fails its CRC-32 check")
-        read_blob_file(LogFiles(directory, 0), bytes.fromhex(os.path.basename(name)))  # a large one
-    return content
 
 
 def _append_files(directory: Path, encoded_archive: bytes) -> None:

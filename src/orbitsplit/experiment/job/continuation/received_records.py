@@ -61,9 +61,11 @@ def accept_staged_records(
     install_staged_records(run_directory, kept_names, _is_complete(summary), synced_names)
 
 
-def find_result_defect(run_directory: Path, result_directory: Path) -> str | None:
+def find_result_defect(
+    run_directory: Path, result_directory: Path, known_digests: KnownDigests | None = None
+) -> str | None:
     """Return why the job in `result_directory` may not replace that in `run_directory`."""
-    return _find_defect(Run(run_directory), Run(result_directory), set(), 0, None)[0]
+    return _find_defect(Run(run_directory), Run(result_directory), set(), 0, known_digests)[0]
 
 
 def _find_defect(
