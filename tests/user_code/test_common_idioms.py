@@ -278,3 +278,16 @@ def test_new_file_is_noticed_after_many_absent_ones(tmp_path):
     run_study(study)
     with pytest.raises(InputError, match="q100, which a factory looks for, is new"):
         extend_study(write_files(study, {"q100": ""}))
+
+
+def test_creation_or_resolution_of_a_path_is_no_test_for_it(tmp_path):
+    header = f"""
+        import os
+
+        directory = Path.cwd().parent / ({COMPUTED_NAME})
+        (directory / "plot.png").resolve()
+        os.makedirs(directory / "figures", exist_ok=True)
+        """
+    study = write_header(tmp_path, header)
+    (tmp_path / "q42").mkdir()
+    assert get_digest(run_study(study))
