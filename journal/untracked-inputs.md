@@ -18,23 +18,19 @@ A worker without the launcher's files cannot know, and a subprocess has no wrapp
 
 ## External paths
 
-An external *file* is compared by its size and 256 blocks of 256 KiB. Its modification time was rejected, since a copy on another machine of a joined sweep has another.
-A *directory* is also the place for a job's own databases and caches, and the other jobs of a sweep write there too, so a change alone is no evidence of a changed input.
+An external directory holds inputs, but also a job's own databases and caches, and the other jobs of a sweep write there too.
 
 | Option | Assessment |
 |---|---|
-| Compare nothing | The former rule. A repeated sweep kept results from former features. |
-| Compare every file of the directory | It covers native readers. But it walks a scratch file system at each command, and another job's log or a commit in `.git` refuses a resume. Not built. |
-| Compare what Python opens read-only, unless Python also opens it for writing | `torch.load` opens through Python and `torch.save` does not, so an updated cache would refuse a resume. Not built. |
-| Compare what Python opens, unless its change time is later than the command's start | Chosen. It needs no knowledge of the writer. |
+| Compare nothing | A repeated sweep kept results from former features. |
+| Compare what Python opens, unless its change time is later than the command's start | The rule of format 6. It missed native readers, new and deleted files, a `chmod` or an edit during the command, and a database that was opened for writing but only read. Each fix of one case left another. |
+| Compare the listing of the whole directory, less the files shown to be output | Chosen. A wrong refusal names its file and its remedy, whereas a stale model goes unnoticed. |
 
-Each process logs a file's digest after the call that opened it. Before a checkpoint and the summary, the job checks all logged files again, because a worker can write one natively and never open it again.
-Times decide only what is compared. The comparison uses the content, so a `touch` or a new copy refuses nothing.
+The launcher lists each path once for a command. A hash within a budget of 256 MiB lets a `touch` or a copy pass; beyond it, the size and the modification time stand for the content, because samples miss an edit between them.
+The first version of this rule refused a sweep whose cache the checks before a job had updated, so those log their writes too.
 
-An independent test showed two wrong refusals: of a job that was killed after the first write to its log, and of a sweep whose second job updated a shared cache. So a file that is opened for writing is output at once, and a changed file is accepted if any job of the sweep has logged it as output. The price is that a database which is opened without `mode=ro` is not compared.
-
-Three gaps remain. An open by native code has no event, and inotify would need a watch for each file of the directory. An edit while the command runs can pass for output.
-A cache that a job has only read, and that another run modifies later or native code just before a kill, refuses its continuation until `--use-snapshot` is given.
+No event reports a native write. A file that appears during an attempt is therefore output unless the code has listed its directory, but an existing one that native code overwrites cannot be told from an edit, and needs `files.exclude`.
+A library's cache is too large and too busy to list, so there the single reads of Python code are compared.
 
 A subprocess that ignores a refused read cannot be observed without tracing it: Landlock reports nothing to an unprivileged process.
 

@@ -1,6 +1,8 @@
 """A continuation notices a changed input in an external directory, and accepts the job's output."""
 
 import os
+import shutil
+import sqlite3
 
 import numpy as np
 import pytest
@@ -20,6 +22,9 @@ from tests.experiment.studies import (
 )
 
 from orbitsplit import InputError
+from orbitsplit.user_code import external_listing
+from orbitsplit.user_code.external_changes import ExternalState
+from orbitsplit.user_code.snapshot import read_snapshot
 
 EXTERNAL_SETTINGS = 'files.external = ["../features"]\n'
 CHANGE_PATTERN = r"external file .*features/gain\.\w+ has changed"
@@ -28,7 +33,7 @@ CACHE_UPDATES = {
     "in_place": "PATH.write_bytes(PATH.read_bytes() + b'0')",
     "rename": "(copy := PATH.with_name(str(os.getpid()))).write_bytes(PATH.read_bytes() + b'0')"
     "; copy.replace(PATH)",
-    "native": "torch.save(torch.load(PATH) + 1, str(PATH))",
+    "new_native_file": "PATH.unlink(missing_ok=True); torch.save(torch.ones(1), f'{PATH}.new')",
 }
 
 
@@ -38,11 +43,11 @@ def write_strategy(directory, header, gain="1"):
     return write_study(directory / "study", STRATEGY_SETTINGS + EXTERNAL_SETTINGS, files)
 
 
-def test_repeated_sweep_notices_only_changed_content_that_it_has_read(tmp_path):
+def test_repeated_sweep_notices_only_changed_content(tmp_path):
     study = write_strategy(tmp_path, "", "float(Path('../features/gain.txt').read_text())")
     write_files(study, {"sweep.toml": 'base = "scenario.toml"\n[grid]\nseed = [1, 2]'})
     sweep_study(study)
-    write_files(tmp_path / "features", {"gain.txt": "1", "notes.txt": "edited", "new.txt": ""})
+    write_files(tmp_path / "features", {"gain.txt": "1", ".git/HEAD": ""})
     assert sweep_study(study).verdict.passed
     write_files(tmp_path / "features", {"gain.txt": "2"})
     with pytest.raises(InputError, match=CHANGE_PATTERN):
@@ -78,11 +83,11 @@ def test_cache_that_the_job_updates_is_no_input(tmp_path, name):
     torch.save(torch.zeros(1), path := tmp_path / "features/cache.pt")
     content = path.read_bytes()
     run_study(study)
-    assert path.read_bytes() != content
+    assert not path.exists() or path.read_bytes() != content
     assert get_digest(extend_study(study))
 
 
-def test_cache_that_a_worker_reads_and_later_writes_is_no_input(tmp_path):
+def test_cache_that_native_code_overwrites_is_an_input_unless_it_is_excluded(tmp_path):
     algorithm = f"""
         from pathlib import Path
         import torch
@@ -102,6 +107,10 @@ def test_cache_that_a_worker_reads_and_later_writes_is_no_input(tmp_path):
     study = write_study(tmp_path / "study", settings, {"rule.py": algorithm})
     run_study(study, process_limit=3)
     assert (tmp_path / "features/cache.pt").stat().st_size
+    with pytest.raises(InputError, match=r"cache\.pt has changed .* files\.exclude"):
+        extend_study(study)
+    path = study / "scenario.toml"
+    path.write_text('files.exclude = ["cache.pt"]\n' + path.read_text())
     assert get_digest(extend_study(study))
 
 
@@ -115,7 +124,6 @@ def test_change_after_an_accepted_one_is_noticed(tmp_path):
         extend_study(study, max_versions=4)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no event reports its open")
 def test_file_that_only_native_code_reads_is_noticed(tmp_path):
     path = tmp_path / "features/gain.safetensors"
     study = write_strategy(
@@ -131,27 +139,77 @@ def test_file_that_only_native_code_reads_is_noticed(tmp_path):
 @pytest.mark.parametrize(
     "statement", ["open(PATH, 'a').close()", "open(PATH, 'r+').close()", "sqlite3.connect(PATH)"]
 )
-def test_file_that_is_opened_for_writing_is_no_input(tmp_path, statement):
-    """A kill can follow the first write to it, before the job checks the file again."""
+def test_file_that_is_opened_for_writing_but_not_modified_is_an_input(tmp_path, statement):
     header = f"import sqlite3\nPATH = '{tmp_path}/features/gain.txt'\n{statement}"
     study = write_strategy(tmp_path, header)
     run_study(study)
     write_files(tmp_path / "features", {"gain.txt": "2"})
+    with pytest.raises(InputError, match=CHANGE_PATTERN):
+        extend_study(study)
+
+
+def test_database_that_the_job_writes_is_no_input(tmp_path):
+    path = tmp_path / "features/cache.db"
+    header = f"import sqlite3\nsqlite3.connect('{path}').execute('create table if not exists a(b)')"
+    study = write_strategy(tmp_path, header)
+    sqlite3.connect(path).execute("create table other(b)")
+    run_study(study)
+    write_files(path.parent, {"cache.db-journal": ""})  # as after a kill
     assert get_digest(extend_study(study))
 
 
-WRITABLE_DATABASE_XFAIL = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="a writable connection marks it as output"
-)
+@pytest.fixture
+def list_changes(tmp_path):
+    """Compares a job that has only tested for a file, so that no read is logged."""
+    study = write_strategy(tmp_path, "Path('../features/bias.txt').exists()")
+    write_files(tmp_path / "features", {"nested/.scale": "1"})
+    path = run_study(study).path
+    return lambda *exclude: [
+        change.removeprefix(f"the external file {tmp_path}/features/").partition(" (")[0]
+        for change in ExternalState().list_changes(path, read_snapshot(path), exclude)
+    ]
 
 
-@pytest.mark.parametrize("mode", ["ro", pytest.param("rw", marks=WRITABLE_DATABASE_XFAIL)])
-def test_database_that_is_not_written_is_an_input(tmp_path, mode):
-    uri = f"file:{tmp_path}/features/gain.txt?mode={mode}"
-    study = write_strategy(tmp_path, f"import sqlite3\nsqlite3.connect('{uri}', uri=True)")
-    run_study(study)
-    write_files(tmp_path / "features", {"gain.txt": "2"})
-    with pytest.raises(InputError, match=CHANGE_PATTERN):
+def test_each_difference_of_the_listing_is_a_change(tmp_path, list_changes):
+    directory = tmp_path / "features"
+    (directory / "gain.txt").chmod(0o600)
+    os.utime(directory / "gain.txt", (0, 0))
+    write_files(directory, {"runs/other/.orbitsplit-lock": "", "runs/other/run.json": ""})
+    assert list_changes() == []
+    write_files(directory, {"bias.txt": "1", "nested/.scale": "2"})
+    (directory / "notes.txt").rename(directory / "nested/notes.txt")
+    assert list_changes() == [
+        *("bias.txt is new", "nested/.scale has changed"),
+        *("nested/notes.txt is new", "notes.txt is absent"),
+    ]
+    assert list_changes("b*.txt", "../features/nested") == ["notes.txt is absent"]
+    shutil.rmtree(directory)
+    assert list_changes() == [
+        f"{name} is absent" for name in ("gain.txt", "nested/.scale", "notes.txt")
+    ]
+
+
+def test_edit_between_the_samples_of_a_large_file_is_a_change(tmp_path):
+    with (path := tmp_path / "features.bin").open("wb") as stream:
+        stream.truncate(1 << 30)
+    os.utime(path, (0, 0))
+    (fingerprint,) = external_listing.create_listing(str(tmp_path), "/absent").values()
+    assert external_listing.has_fingerprint(str(path), fingerprint)
+    with path.open("r+b") as stream:
+        os.pwrite(stream.fileno(), b"1", 1 << 20)
+    assert not external_listing.has_fingerprint(str(path), fingerprint)
+
+
+@pytest.mark.parametrize(("name", "change"), [("gain.txt", "has changed"), ("new.txt", "is new")])
+def test_edit_by_another_program_during_the_job_is_noticed(tmp_path, name, change):
+    header = f"""
+        import os
+
+        [path.read_text() for path in Path("../features").glob("*.txt")]
+        os.system("echo 2 > {tmp_path}/features/{name}")
+        """
+    run_study(study := write_strategy(tmp_path, header))
+    with pytest.raises(InputError, match=f"{name} {change}"):
         extend_study(study)
 
 
@@ -160,14 +218,14 @@ def test_cache_that_a_later_job_of_the_sweep_updates_is_no_input(tmp_path):
         PATH = Path("{tmp_path}/features/gain.txt")
 
         def update_cache():
-            if (text := PATH.read_text()) == "1" and Path("{tmp_path}/features/update").exists():
+            if (text := PATH.read_text()) == "1" and Path("{tmp_path}/update").exists():
                 PATH.write_text(text + ".0")
             return 1
         """
     study = write_strategy(tmp_path, header, "update_cache()")
     write_files(study, {"sweep.toml": 'base = "scenario.toml"\n[grid]\nseed = [1]'})
     sweep_study(study)
-    write_files(tmp_path / "features", {"update": ""})
+    write_files(tmp_path, {"update": ""})
     write_files(study, {"sweep.toml": 'base = "scenario.toml"\n[grid]\nseed = [1, 2]'})
     sweep_study(study)
     assert (tmp_path / "features/gain.txt").read_text() == "1.0"

@@ -12,11 +12,11 @@ from tests.experiment.studies import STRATEGY_SETTINGS, format_strategy, write_f
 import orbitsplit
 
 
-def run_header(tmp_path, header, variables):
+def run_header(tmp_path, header, variables, *options, exit_status=0):
     files = {"strategy.py": format_strategy(header, "1")}
     study = write_study(tmp_path / "study", STRATEGY_SETTINGS, files)
     environment = {name: value for name, value in os.environ.items() if name != "XDG_CACHE_HOME"}
-    arguments = ["run", "scenario.toml", "--output=run", "--processes=1", "--no-report"]
+    arguments = ["run", "scenario.toml", "--output=run", "--processes=1", "--no-report", *options]
     result = subprocess.run(
         [sys.executable, "-m", "orbitsplit", *arguments],
         cwd=study,
@@ -24,7 +24,8 @@ def run_header(tmp_path, header, variables):
         capture_output=True,
         text=True,
     )
-    assert result.returncode == 0, result.stderr
+    assert result.returncode == exit_status, result.stderr
+    return result.stderr
 
 
 def test_first_download_creates_its_cache(tmp_path):
@@ -61,3 +62,14 @@ def test_environment_of_the_command_may_be_in_the_study(tmp_path, name):
     """A console script puts its own directory on `sys.path`."""
     directory = write_files(tmp_path / "study" / name, {"pyvenv.cfg": "", "bin/orbitsplit": ""})
     run_header(tmp_path, "", {"PYTHONPATH": directory / "bin"})
+
+
+@pytest.mark.parametrize(("name", "changed_name"), [("gain.txt", "/gain.txt"), ("new.txt", "")])
+def test_change_below_a_cache_variable_is_noticed(tmp_path, name, changed_name):
+    directory = write_files(tmp_path / "scratch/data", {"gain.txt": "1"})
+    header = f"[path.read_text() for path in Path('{directory}').iterdir()]"
+    variables = {"HF_HOME": directory.parent}
+    run_header(tmp_path, header, variables)
+    write_files(directory, {name: "2"})
+    message = run_header(tmp_path, header, variables, "--resume", exit_status=2)
+    assert f"{directory}{changed_name} has changed" in message

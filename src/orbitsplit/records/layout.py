@@ -12,6 +12,7 @@ OPENED_FILE_LOG = "opened-files.jsonl"  # of format 4: the inputs that were foun
 CODE_SNAPSHOT_DIRECTORY = "snapshot"
 SNAPSHOT_MANIFEST_FILE = f"{CODE_SNAPSHOT_DIRECTORY}/manifest.json"
 SNAPSHOT_INPUT_LOG = f"{CODE_SNAPSHOT_DIRECTORY}/inputs.jsonl"
+SNAPSHOT_LISTING_FILE = f"{CODE_SNAPSHOT_DIRECTORY}/external.json"
 SNAPSHOT_STORE = f"{CODE_SNAPSHOT_DIRECTORY}/files"
 ARTIFACT_DIRECTORY = "artifacts"
 WORKSPACE_PLAN_FILE = ".orbitsplit-workspace.json"  # in the directory of a task with factories

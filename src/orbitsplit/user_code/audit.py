@@ -15,7 +15,9 @@ from orbitsplit.user_code.workspace import get_workspace
 ABSENCE_EVENT = "orbitsplit.absence"  # `os.stat` has not found a path.
 _LISTING_EVENTS = ("os.listdir", "os.scandir")
 _GLOB_EVENTS = ("pathlib.Path.glob", "pathlib.Path.rglob")  # They list no absent directory.
+_CHANGE_EVENTS = {"os.remove": 1, "os.rename": 2}  # with the number of their paths
 _EVENTS = {
+    *_CHANGE_EVENTS,
     "open",
     "sqlite3.connect",
     "pickle.find_class",
@@ -52,6 +54,10 @@ def _handle_event(event: str, arguments: tuple[Any, ...]) -> None:
         copies.add_alias(arguments[0])
         return
     if not (workspace := get_workspace()) or isinstance(arguments[0], int):
+        return
+    if event in _CHANGE_EVENTS:
+        for changed_path in map(os.fsdecode, arguments[: _CHANGE_EVENTS[event]]):
+            workspace.add_output(os.path.abspath(changed_path))
         return
     path = os.fsdecode(arguments[0] or ".")
     flags = arguments[2] if event == "open" else os.O_RDONLY

@@ -13,7 +13,7 @@ from orbitsplit.records.permissions import read_effective_access
 from orbitsplit.scenario import Scenario, list_factories
 from orbitsplit.scenario.files import list_argument_strings, list_code_files
 from orbitsplit.user_code import imports
-from orbitsplit.user_code.external_files import LISTED_SAMPLE_COUNT, hash_samples
+from orbitsplit.user_code.external_listing import hash_samples
 from orbitsplit.user_code.quoted_placeholders import find_quoted_placeholders, list_setting_strings
 from orbitsplit.user_code.selection import UNREADABLE_REASON, Selection
 from orbitsplit.user_code.snapshot import FileEntry, Snapshot, copy_content
@@ -168,9 +168,7 @@ def capture_snapshot(scenario: Scenario, store: Path, entries: dict[str, FileEnt
         ),
         external=list(scenario.files.external),
         external_digests={
-            path: digest
-            for path in scenario.files.external
-            if (digest := hash_samples(path, LISTED_SAMPLE_COUNT))
+            path: digest for path in scenario.files.external if (digest := hash_samples(path))
         },
         private_directories=sorted(
             path for path in selection.directories if _is_more_private(path, directory)

@@ -2,20 +2,17 @@
 
 import fnmatch
 import os
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
 from orbitsplit.records.file_digests import hash_if_readable
-from orbitsplit.records.layout import JOB_DIRECTORY, SNAPSHOT_INPUT_LOG
 from orbitsplit.records.opened_files import list_opened_files
 from orbitsplit.scenario.relocation import iterate_copies
-from orbitsplit.user_code.external_files import select_external_inputs
 from orbitsplit.user_code.snapshot import (
     ABSENT,
     LISTED,
     Snapshot,
-    read_input_log,
     read_inputs,
     read_snapshot,
 )
@@ -67,20 +64,6 @@ class StoredFiles:
                 if path in quoted or _is_listed(path, inputs, stored.patterns):
                     change = "new" if path in names[1] else "absent"
                     yield f"the file {path}, which a factory looks for, is {change}"
-
-    def list_external_changes(
-        self, hash_file: Callable[[str], str | None], read_outputs: Callable[[Path], set[str]]
-    ) -> Iterator[str]:
-        """An absent file does not count, because only the job's machines need it."""
-        record_id = self.snapshot.record_id if self.snapshot else ""
-        rows = read_input_log(self.directory / SNAPSHOT_INPUT_LOG, record_id)
-        parent = self.directory.absolute().parent
-        for path, digest in select_external_inputs(rows).items():
-            # Another job of the sweep may have updated a shared cache after this job's end.
-            if hash_file(path) not in (digest, None) and not (
-                parent.name == JOB_DIRECTORY and os.path.realpath(path) in read_outputs(parent)
-            ):
-                yield f"the external file {path} has changed"
 
     def translate_path(self, path: str, current: Snapshot) -> str:
         """A file has moved with the innermost of the study and the factories' directories."""

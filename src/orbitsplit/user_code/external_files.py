@@ -1,100 +1,92 @@
-"""Finds the inputs among the files that a job opens in the directories of `files.external`.
+"""Logs what a job reads and writes outside its workspace, as rows of the input log.
 
-Those directories also hold caches and logs. So a file that is opened for writing, or modified while
-the command runs, is output, whichever library, process or job has written it.
+The listing of `files.external` covers every reader, but cannot tell a job's own logs and caches
+from its inputs. Single reads cover what no listing has, such as the directory of a library's cache.
 """
 
-import contextlib
-import hashlib
 import os
+import socket
+from collections.abc import Mapping
 from pathlib import Path
 
-from orbitsplit.records.layout import SNAPSHOT_INPUT_LOG
-from orbitsplit.user_code.snapshot import EXTERNAL_PREFIX, decode_inputs
+from orbitsplit.user_code.external_listing import Fingerprinter, iterate_external_files
+from orbitsplit.user_code.imports import list_library_directories
+from orbitsplit.user_code.snapshot import EXTERNAL_PREFIX, Snapshot
 
-OUTPUT = "output"  # in place of a digest
-LISTED_SAMPLE_COUNT = 256  # 64 MiB of a file that `files.external` lists
-OPENED_SAMPLE_COUNT = 16  # 4 MiB of one in a listed directory
-_SAMPLE_BYTE_COUNT = 1 << 18
-_MAX_FILE_COUNT = 1000  # of a process. Each can cost a sync.
+OUTPUT_PREFIX = f"{EXTERNAL_PREFIX}output:"  # before a real path
+OUTPUT = "output"  # the value of such a row. Format 6 has it in place of a fingerprint.
+UNMODIFIED = "unmodified"  # It replaces OUTPUT if the file was opened for writing, but only read.
+HOST_SEPARATOR = "@"  # between a fingerprint and the machine that has computed it
+_MAX_PATH_COUNT = 1000  # of a process's reads, and of its writes. Each can cost a sync.
+# They describe the machine, on which no result may depend.
+_SYSTEM_PREFIXES = ("/proc/", "/sys/", "/dev/fd/", "/etc/", "/lib/", "/usr/lib/", "/usr/share/")
 
 
 class ExternalFiles:
-    def __init__(self, external_paths: list[str], start_time_ns: int) -> None:
-        real_paths = map(os.path.realpath, external_paths)
-        self._prefixes = tuple(f"{path}/" for path in {*external_paths, *real_paths})
-        self._start_time_ns = start_time_ns
-        self._digests: dict[str, str] = {}  # as last returned, by the launcher's path
-        self._opened_names: set[str] = set()
-        self._writable_names: set[str] = set()
+    def __init__(self, snapshot: Snapshot, workspace_directory: str) -> None:
+        self._snapshot = snapshot
+        ignored = (workspace_directory, *list_library_directories())
+        ignored += (str(Path(__file__).parents[1]),)
+        self._ignored_prefixes = tuple(f"{os.path.realpath(path)}/" for path in ignored)
+        self._initial_files = self._list_files()
+        self._fingerprinter = Fingerprinter()
+        self._read_paths: set[str] = set()
+        self._written_paths: set[str] = set()
+        self._rows: dict[str, str] = {}
 
-    def add_file(self, name: str, path: str, flags: int) -> None:
-        """The code opens `path`, which may be a link to the launcher's `name`, or a copy of it."""
-        if not self._prefixes or (
-            name not in self._digests and len(self._digests) >= _MAX_FILE_COUNT
+    def add_read(self, name: str, path: str) -> None:
+        """The code reads or lists `path`, which may be a link to the launcher's `name`."""
+        if self._add_path(self._read_paths, path) and (
+            fingerprint := self._fingerprinter.compute_fingerprint(path)
         ):
-            return
-        if name.startswith(self._prefixes) or os.path.realpath(name).startswith(self._prefixes):
-            with contextlib.suppress(OSError):
-                if os.path.isfile(name) and os.path.samefile(name, path):
-                    self._digests.setdefault(name, "")
-                    self._opened_names.add(name)
-                    if flags & os.O_ACCMODE != os.O_RDONLY:
-                        self._writable_names.add(name)
+            self._rows[EXTERNAL_PREFIX + name] = fingerprint + HOST_SEPARATOR + socket.gethostname()
 
-    def take_changes(self) -> dict[str, str]:
-        """Return the new rows of the input log, for the files opened since the last call."""
-        names, self._opened_names = self._opened_names, set()
-        changes = {}
-        for name in list(names):
-            previous = self._digests[name]
-            digest = OUTPUT if self._is_output(name) else previous or hash_samples(name)
-            if digest and digest != previous:
-                changes[EXTERNAL_PREFIX + name] = self._digests[name] = digest
-        return changes
+    def add_write(self, path: str) -> None:
+        """The code opens `path` for writing, renames it or deletes it."""
+        if self._add_path(self._written_paths, path):
+            self._rows[OUTPUT_PREFIX + os.path.realpath(path)] = OUTPUT
 
-    def find_outputs(self, rows: dict[str, str]) -> dict[str, str]:
-        """Return the `rows` of the input log that have become output, as by a native write."""
+    def take_rows(self) -> dict[str, str]:
+        rows, self._rows = self._rows, {}
+        return rows
+
+    def find_new_outputs(self, rows: Mapping[str, str]) -> dict[str, str]:
+        """Return a row for each file that has appeared, since no event reports a native write.
+
+        A file in a directory that the code has listed may be a new input, so it gets none.
+        """
+        listed = {os.path.realpath(path) for path in select_reads(rows)}
         return {
-            EXTERNAL_PREFIX + name: OUTPUT
-            for name in select_external_inputs(rows)
-            if self._is_output(name)
+            OUTPUT_PREFIX + path: OUTPUT
+            for path in map(os.path.realpath, self._list_files() - self._initial_files)
+            if os.path.dirname(path) not in listed
         }
 
-    def _is_output(self, name: str) -> bool:
-        with contextlib.suppress(OSError):
-            return name in self._writable_names or os.stat(name).st_ctime_ns > self._start_time_ns
-        return False
+    def _list_files(self) -> set[str]:
+        return set(iterate_external_files(self._snapshot.external, self._snapshot.directory))
+
+    def _add_path(self, paths: set[str], path: str) -> bool:
+        """Return whether `path` is new to `paths`, and outside the workspace and the libraries."""
+        if path in paths or len(paths) >= _MAX_PATH_COUNT or path.startswith(_SYSTEM_PREFIXES):
+            return False
+        if is_outside := not f"{os.path.realpath(path)}/".startswith(self._ignored_prefixes):
+            paths.add(path)
+        return is_outside
 
 
-def select_external_inputs(rows: dict[str, str]) -> dict[str, str]:
-    """Return the digest of each external input among the `rows` of the input log, by path."""
+def select_reads(rows: Mapping[str, str]) -> dict[str, str]:
+    """Return the fingerprint and machine of each path that was read, among the log's `rows`."""
     return {
-        key.removeprefix(EXTERNAL_PREFIX): digest
-        for key, digest in rows.items()
-        if key.startswith(EXTERNAL_PREFIX) and digest != OUTPUT
+        key.removeprefix(EXTERNAL_PREFIX): value
+        for key, value in rows.items()
+        if key.startswith(EXTERNAL_PREFIX) and value not in (OUTPUT, UNMODIFIED)
     }
 
 
-def read_sweep_outputs(jobs_directory: Path) -> set[str]:
-    """Return the real path of each external file that any job of a sweep has logged as output."""
-    rows: set[tuple[str, str]] = set()
-    for log_path in jobs_directory.glob(f"*/{SNAPSHOT_INPUT_LOG}"):
-        with contextlib.suppress(OSError):
-            rows.update(*(row.items() for _, row in decode_inputs(log_path.read_bytes())))
-    keys = (key for key, digest in rows if digest == OUTPUT)
-    return {os.path.realpath(key.removeprefix(EXTERNAL_PREFIX)) for key in keys}
-
-
-def hash_samples(path: str, sample_count: int = OPENED_SAMPLE_COUNT) -> str | None:
-    """Return the SHA-256 of a file's size and of evenly spaced blocks, which cover a small file."""
-    if not os.path.isfile(path):
-        return None
-    with contextlib.suppress(OSError), open(path, "rb") as stream:
-        byte_count = os.fstat(stream.fileno()).st_size
-        digest = hashlib.sha256(str(byte_count).encode())
-        step = max(byte_count // sample_count, _SAMPLE_BYTE_COUNT)
-        for offset in (*range(0, byte_count, step), max(byte_count - _SAMPLE_BYTE_COUNT, 0)):
-            digest.update(os.pread(stream.fileno(), _SAMPLE_BYTE_COUNT, offset))
-        return digest.hexdigest()
-    return None
+def select_outputs(rows: Mapping[str, str]) -> set[str]:
+    """Return the real path of each output among the log's `rows`."""
+    return {
+        os.path.realpath(key.removeprefix(OUTPUT_PREFIX).removeprefix(EXTERNAL_PREFIX))
+        for key, value in rows.items()
+        if value == OUTPUT
+    }

@@ -29,7 +29,7 @@ _DATA_REASON = "is the data set, which a snapshot omits"
 _RUN_REASON = "is the output of a run or sweep, which a snapshot omits"
 _ENVIRONMENT_REASON = "is an environment, which a snapshot omits"
 # By the names that identify a directory: why it is omitted.
-_MARKED_REASONS = {
+MARKED_REASONS = {
     (layout.LOCK_FILE,): _RUN_REASON,
     (layout.RUN_FILE, layout.INPUTS_FILE): _RUN_REASON,
     (layout.SWEEP_FILE, layout.JOB_DIRECTORY): _RUN_REASON,
@@ -243,7 +243,7 @@ class Selection:
             return "is a symbolic link to a directory that contains it"
         if name.startswith(tuple(map(format_prefix, (WORKSPACE_KIND, STORE_KIND)))):
             return _RUN_REASON
-        for names, reason in _MARKED_REASONS.items():
+        for names, reason in MARKED_REASONS.items():
             if all(os.path.exists(os.path.join(path, marker)) for marker in names):
                 return reason
         return ""

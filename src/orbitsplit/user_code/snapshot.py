@@ -29,7 +29,7 @@ from orbitsplit.records.permissions import OWNER_ACCESS, Access, create_file, re
 STORE_KIND = "store"  # of the `PrivateDirectory` with all bytes of a command's snapshots
 LISTED = "listed"  # in place of a SHA-256, for an input that is a directory
 ABSENT = "absent"  # likewise, for a path that the code has looked for in vain
-EXTERNAL_PREFIX = "external:"  # in the input log, before a path in an external directory
+EXTERNAL_PREFIX = "external:"  # in the input log, before a path outside the snapshot
 WILDCARD = "*"  # `DIRECTORY/*SUFFIX` stands for the entries that have no placeholder of their own.
 _BLOCK_BYTE_COUNT = 1 << 20
 

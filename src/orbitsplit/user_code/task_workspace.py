@@ -68,6 +68,8 @@ def enter_workspace(
             # An outbox exists only while it has content. A sync of its directories opens them.
             parents = [os.path.dirname(plan.destination)] if plan.is_outbox else []
             _confine_process(workspace, [*map(str, own_paths), *plan.stores], parents)
+        if not plan.destination:  # A job does so at each checkpoint.
+            stack.callback(workspace.record_external_outputs)
         with watch_call():
             yield
 

@@ -59,7 +59,7 @@ class WorkspacePlan(msgspec.Struct, kw_only=True):
     destination: str = ""
     is_outbox: bool = False
     attempt_number: int = 0
-    start_time_ns: int = 0  # of the command
+    output_log: str = ""  # Without a destination, it receives the names of the external outputs.
 
 
 class _Current(threading.local):
@@ -100,7 +100,11 @@ class Workspace:
         self._denial = mmap.mmap(-1, _MAX_DENIAL_BYTE_COUNT)  # Forked children share it.
         self._unlisted_directories = set(snapshot.directories)
         self._absent_names: set[str] = set()
-        self._external_files = ExternalFiles(snapshot.external, plan.start_time_ns)
+        self._external_files = (
+            ExternalFiles(snapshot, str(self.directory))
+            if plan.destination or plan.output_log
+            else None
+        )
         try:
             self._create_entries(find_copies)
         except BaseException:
@@ -162,8 +166,6 @@ class Workspace:
         """Raise PermissionError unless the code may open the absolute `path` with those flags."""
         is_read = flags & os.O_ACCMODE != os.O_WRONLY and not flags & os.O_PATH
         name = self._find_name(path)
-        if self._plan.destination:
-            self._external_files.add_file(name or path, path, flags)
         if name is None:
             if is_read and self.policy and not self.policy.is_permitted(path):
                 self._deny_access(path, OUTSIDE_REASON)
@@ -176,6 +178,15 @@ class Workspace:
             self._deny_access(name, reason)
         elif is_read and not flags & os.O_CREAT and not os.path.lexists(path):
             self._record_absence(name)
+        if flags & os.O_ACCMODE != os.O_RDONLY:
+            self.add_output(path)
+        if is_read and self._external_files:
+            self._external_files.add_read(name or path, path)
+
+    def add_output(self, path: str) -> None:
+        """The code writes, renames or deletes the absolute `path`."""
+        if self._external_files:
+            self._external_files.add_write(path)
 
     def check_absence(self, path: str) -> None:
         """Raise PermissionError if the absolute `path` is absent only from the snapshot."""
@@ -195,12 +206,15 @@ class Workspace:
         elif name in self._unlisted_directories:
             self._unlisted_directories.remove(name)
             self.record_inputs({name: LISTED})
+        elif self._external_files:
+            self._external_files.add_read(name, path)
 
     def check_accesses(self) -> None:
         """Record the files that were opened. Raise InputError if an access was refused."""
         if self._watcher.has_events():
             self.record_accesses()
-        self.record_inputs(self._external_files.take_changes())
+        if self._external_files:
+            self._record_external_rows(self._external_files.take_rows())
         if self._denial[0]:
             raise InputError(self.denial)
 
@@ -218,12 +232,12 @@ class Workspace:
             self.add_inputs(names)
 
     def record_external_outputs(self) -> None:
-        """Check the external inputs of all processes, because no event reports a native write."""
-        if self.snapshot.external and (plan := self._plan).destination:
+        if (plan := self._plan).snapshot.external and self._external_files:
             path = Path(plan.destination, SNAPSHOT_INPUT_LOG)
             path = self.directory / _INPUT_LOG_NAME if plan.is_outbox else path
+            path = path if plan.destination else Path(plan.output_log)
             rows = read_input_log(path, self.snapshot.record_id)
-            self.record_inputs(self._external_files.find_outputs(rows))
+            self._record_external_rows(self._external_files.find_new_outputs(rows))
 
     def read_input_rows(self, offset: int) -> bytes:
         """Return the inputs of all processes, from that `offset` of their log."""
@@ -294,6 +308,13 @@ class Workspace:
                 link.parent.mkdir(parents=True, exist_ok=True)
                 link.symlink_to(path)
                 links.append(link)
+
+    def _record_external_rows(self, rows: dict[str, str]) -> None:
+        if self._plan.destination:
+            self.record_inputs(rows)
+        elif rows:  # A worker lacks the launcher's log, and its outputs then count as changes.
+            with contextlib.suppress(OSError), open(self._plan.output_log, "ab", 0) as stream:
+                stream.write(encode_inputs(self.snapshot.record_id, rows))
 
     def _record_absence(self, name: str) -> None:
         """A file that the code has deleted was not absent from the study."""

@@ -21,12 +21,12 @@ class Files(Section):
     exclude: Annotated[
         tuple[NonEmptyText, ...],
         Meta(
-            description="Glob patterns of entries that the snapshot omits. One without `/` matches a name at any depth, and any other a path relative to `directory`."
+            description="Glob patterns of entries that the snapshot omits, and of `external` files that are no inputs. One without `/` matches a name at any depth, and any other a path relative to `directory`."
         ),
     ] = ()
     external: Annotated[
         tuple[NonEmptyText, ...],
         Meta(
-            description="Files and directories that the factories use in place, on each machine. They are neither hashed nor sent."
+            description="Files and directories that the factories use in place, on each machine. They are neither copied nor sent."
         ),
     ] = ()

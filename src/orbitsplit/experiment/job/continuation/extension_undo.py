@@ -12,6 +12,7 @@ _NAMES = (
     *(layout.SCENARIO_FILE, layout.INPUTS_FILE, layout.SNAPSHOT_MANIFEST_FILE, layout.REWIND_FILE),
     *(layout.WATERMARK_FILE, layout.REPLAY_FAILURE_FILE, layout.STATUS_FILE, layout.MACHINE_FILE),
     *(layout.CHECKSUM_FILE, layout.SUMMARY_FILE, layout.FORMER_SUMMARY_FILE, layout.VERDICT_FILE),
+    layout.SNAPSHOT_LISTING_FILE,
     *list_report_names(),
 )
 

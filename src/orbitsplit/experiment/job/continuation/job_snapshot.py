@@ -1,8 +1,6 @@
 """Gives each job with a factory the snapshot that all its tasks run: a new one, or its stored one."""
 
-import functools
 import json
-import time
 import uuid
 from collections.abc import Iterable, Mapping
 from pathlib import Path
@@ -26,7 +24,7 @@ from orbitsplit.scenario.files import is_code_key, list_argument_strings, list_c
 from orbitsplit.user_code.artifacts import choose_attempt_number, remove_orphaned_workspaces
 from orbitsplit.user_code.capture import capture_snapshot
 from orbitsplit.user_code.comparison import StoredFiles, has_same_paths, read_stored_files
-from orbitsplit.user_code.external_files import hash_samples, read_sweep_outputs
+from orbitsplit.user_code.external_changes import ExternalState, copy_outputs, retract_outputs
 from orbitsplit.user_code.snapshot import (
     ABSENT,
     LISTED,
@@ -39,6 +37,8 @@ from orbitsplit.user_code.snapshot import (
 from orbitsplit.user_code.task_workspace import write_plan
 from orbitsplit.user_code.workspace import WorkspacePlan
 
+_OUTPUT_LOG_NAME = "outputs.jsonl"  # in the store: what the checks before the jobs have written
+
 
 class SnapshotStore:
     """The files of one command. Each is read once, so all its jobs get the same bytes."""
@@ -46,9 +46,7 @@ class SnapshotStore:
     def __init__(self, stored_directories: Iterable[Path] | None = None) -> None:
         """With `--use-snapshot`, the inputs of those jobs replace the study's files."""
         self.uses_stored_files = stored_directories is not None
-        self.start_time_ns = time.time_ns()
-        self.hash_external_file = functools.cache(hash_samples)
-        self.read_sweep_outputs = functools.cache(read_sweep_outputs)
+        self.external_state = ExternalState()
         self._directory: PrivateDirectory | None = None
         self._entries: dict[str, FileEntry] = {}
         self._snapshots: dict[str, tuple[Snapshot, dict[str, str]]] = {}
@@ -153,9 +151,9 @@ class JobSnapshot:
                 self._scenario, self._current, self.digests, stored
             )
         differences = list(stored.list_differences(self._current))
-        if not self._store.uses_stored_files:
-            differences += stored.list_external_changes(
-                self._store.hash_external_file, self._store.read_sweep_outputs
+        if stored.snapshot and not self._store.uses_stored_files:
+            differences += self._store.external_state.list_changes(
+                run_directory, stored.snapshot, self._scenario.files.exclude
             )
         self.differences = "; ".join(differences[:MAX_LISTED_DIFFERENCE_COUNT])
         return stored
@@ -199,7 +197,12 @@ class JobSnapshot:
 
     def create_plan(self, is_start: bool) -> WorkspacePlan:
         """Return that of a task which keeps no files."""
-        return WorkspacePlan(snapshot=self._select(is_start)[0], stores=[str(self._store.path)])
+        store = self._store.path
+        return WorkspacePlan(
+            snapshot=self._select(is_start)[0],
+            stores=[str(store)],
+            output_log=str(store / _OUTPUT_LOG_NAME),
+        )
 
     def write_fork_record(self, directory: Path, source_directory: Path) -> None:
         source = read_stored_files(source_directory, read_input_digests(source_directory))
@@ -218,15 +221,19 @@ class JobSnapshot:
             remove_entries(directory, [layout.CODE_SNAPSHOT_DIRECTORY])
         self._continued, self._is_replaced, self.differences = selected, False, ""
         write_snapshot(directory, *selected, [self._store.path])
+        self._store.external_state.write_listings(directory, selected[0])
+        copy_outputs(self._store.path / _OUTPUT_LOG_NAME, directory, selected[0])
         plan = self.create_plan(is_start)
-        plan.start_time_ns = self._store.start_time_ns
         plan.destination, plan.attempt_number = str(directory), choose_attempt_number(directory)
         write_plan(directory, plan)
 
     def end_attempt(self, directory: Path) -> str:
         """Return how its inputs differ from the study, as can those of a result that a worker kept."""
         remove_entries(directory, [layout.WORKSPACE_PLAN_FILE])
-        return next(read_stored_files(directory, {}).list_differences(self._current), "")
+        stored = read_stored_files(directory, {})
+        if stored.snapshot and stored.snapshot.external:
+            retract_outputs(directory, stored.snapshot)
+        return next(stored.list_differences(self._current), "")
 
     def _select(self, is_start: bool) -> tuple[Snapshot, dict[str, str]]:
         if self._continued and not (is_start and self._is_replaced):
