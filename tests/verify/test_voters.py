@@ -14,7 +14,7 @@ from orbitsplit.units import NEVER_US, SECOND_US
 from orbitsplit.verify.checker import judge_records
 from orbitsplit.verify.run_records import RunRecords
 
-OLD, NEW = (0, 1, 2, 3, 4), (0, 1, 2, 3, 5)
+OLD, NEW, OTHER = (0, 1, 2, 3, 4), (0, 1, 2, 3, 5), (0, 1, 2, 4, 5)
 
 
 @pytest.fixture
@@ -36,6 +36,27 @@ def test_new_set_counts_only_from_the_start_of_its_change(stalled, change_s, rul
     add_voters(stalled, change_s, OLD, NEW)
     stalled.events.append(events.ReplicasChanged(895 * SECOND_US, list(NEW)))
     assert list_violated_rules(stalled) == rules
+
+
+def list_open_changes(builder):
+    violations = builder.verify_files().get_check("P4").violations
+    return [text for text in violations if "change of the voters" in text]
+
+
+@pytest.mark.parametrize(("change_s", "count"), [(1, 1), (119, 1), (410, 0)])
+def test_change_that_stays_open_despite_both_quorums_is_reported(stalled, change_s, count):
+    """The pause leaves the new set without a quorum, which excuses the stall."""
+    add_voters(stalled, change_s, OLD, NEW)
+    add_voters(stalled, 935, NEW)
+    assert len(list_open_changes(stalled)) == count
+
+
+@pytest.mark.parametrize(("second_sets", "count"), [((OLD, OTHER), 1), ((NEW, OTHER), 0)])
+def test_only_the_retirement_of_the_oldest_set_ends_a_change(create_builder, second_sets, count):
+    builder = create_builder(round_starts_s=(0, 200, 400, 600))
+    for time_s, sets in {0: [OLD], 10: [OLD, NEW], 250: second_sets, 500: [OTHER]}.items():
+        add_voters(builder, time_s, *sets)
+    assert len(list_open_changes(builder)) == count
 
 
 @pytest.mark.parametrize(("incarnation", "rules"), [(0, []), (301_000, [1, 3])])
@@ -85,7 +106,10 @@ def test_stall_before_format_6_is_reported_if_it_outlasts_the_faults(create_buil
 
 @pytest.mark.parametrize(
     ("start_s", "duration_s", "result"),
-    [(21 * WINDOW_S, 1, "violated"), (9 * WINDOW_S, 14 * WINDOW_S, "partial")],
+    [
+        (21 * WINDOW_S, 1, "violated"),
+        (9 * WINDOW_S, 14 * WINDOW_S, "partial"),
+    ],
 )
 def test_carried_stall_before_format_6_is_reported_unless_faults_can_explain_it(
     tmp_path, monkeypatch, start_s, duration_s, result

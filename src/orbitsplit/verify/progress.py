@@ -30,6 +30,7 @@ from orbitsplit.verify.pass_window import check_pass_window
 from orbitsplit.verify.plateau import check_plateau_stop
 from orbitsplit.verify.run_records import RunRecords
 from orbitsplit.verify.verdict import Check
+from orbitsplit.verify.voter_changes import check_voter_changes
 
 RULES = (1, 2, 3, 4)
 DELIVERY_RULE = 4
@@ -40,6 +41,7 @@ def check_progress(records: RunRecords, check: Check) -> None:
         if start_us := records.facts.contacts_start_us:
             check.omissions.append(f"deadlines {describe_earlier_contacts(start_us)}")
         check_pass_window(records, check, contacts)
+        check_voter_changes(records, check, contacts)
         if not records.node_table.has_carriers:  # `carriers/` has those rules.
             rules = _RuleChecker(records, contacts, check)
             if records.scenario.round.commit_deadline:
