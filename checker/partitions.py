@@ -82,6 +82,32 @@ def find_quorum_group(run, groups, time_s):
     return set()
 
 
+def list_open_changes(run):
+    """Return (start_s, end_s) of each change, which lasts while its oldest set has a companion."""
+    rows, changes = run.fleet_events["voters_changed"], []
+    for index, row in enumerate(rows):
+        if len(row["voter_sets"]) > 1 and not (changes and row["time_s"] < changes[-1][1]):
+            ends_s = (
+                later["time_s"]
+                for later in rows[index:]
+                if len(later["voter_sets"]) < 2 or row["voter_sets"][0] not in later["voter_sets"]
+            )
+            changes.append((row["time_s"], next(ends_s, run.summary["simulated_time_s"])))
+    return changes
+
+
+def list_planned_splits(run, start_s, end_s):
+    """Return the periods in which even without a fault no group had every quorum."""
+    edges_s = {edge_s for spans in run.crosslinks.values() for span in spans for edge_s in span[:2]}
+    edges_s |= {row["time_s"] for row in run.fleet_events["voters_changed"]}
+    edges_s = sorted({start_s, end_s, *(time_s for time_s in edges_s if start_s < time_s < end_s)})
+    return [
+        (time_s, next_s)
+        for time_s, next_s in pairwise(edges_s)
+        if not find_quorum_group(run, list_groups(run, time_s, []), time_s)
+    ]
+
+
 def list_partitions(run):
     """Return (start_s, end_s, the satellites cut off, whether that is an exemption).
 

@@ -19,7 +19,7 @@ from robust_merges import aggregate_buffers, aggregate_payloads
 from safetensors.numpy import load_file
 from sensors import check_depletions
 from server_steps import ServerOptimizer
-from timeliness import check_commit_gaps, check_delivery, check_open_rounds
+from timeliness import check_commit_gaps, check_delivery, check_open_rounds, check_voter_changes
 from user_code import EXTRAS_PREFIX, compute_broadcast
 
 MIN_LEARNING_VERSION_COUNT = 6
@@ -449,6 +449,7 @@ CHECKS = [
     check_copies_through_time,
     check_commit_gaps,
     check_open_rounds,
+    check_voter_changes,
     check_delivery,
     check_contribution_outcomes,
     check_complete_uploads,

@@ -9,7 +9,7 @@ from collections import defaultdict
 from itertools import pairwise
 
 import numpy as np
-from partitions import list_partitions, list_voter_sets
+from partitions import list_open_changes, list_partitions, list_planned_splits, list_voter_sets
 from sensors import Sensors
 from spans import (
     advance_clock,
@@ -466,6 +466,18 @@ def check_open_rounds(run):
         run.counts["rounds"] += 1
         if commit_s > deadline_s:
             yield f"version {version} was due at {deadline_s} s, but was open until {commit_s} s"
+
+
+def check_voter_changes(run):
+    """P4: a change of the voters, which widens the exemptions, ends within 3W of having its quorums."""
+    for start_s, end_s in list_open_changes(run):
+        run.counts["changes"] += 1
+        if end_s - start_s > 3 * run.window_s:
+            splits = list_planned_splits(run, start_s, end_s)
+            splits = [(first_s, last_s + run.window_s / 2, 0) for first_s, last_s in splits]
+            stopped = select_spans([*list_exemptions(run), *splits], min)
+            if (deadline_s := advance_clock(stopped, start_s, 3 * run.window_s)) < end_s:
+                yield f"the change of the voters from {start_s} s was due at {deadline_s} s, but was open until {end_s} s"
 
 
 def check_delivery(run):

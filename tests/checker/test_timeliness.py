@@ -201,3 +201,19 @@ def test_overdue_replica_counts_if_a_live_satellite_could_replace_it(
     add_fault(run, "crash", [SATELLITES[4]], crash_s, restart_s)
     add_fault(run, "pause", [SATELLITES[index] for index in victims], 5000, 5100)
     assert bool(timeliness.list_exemptions(run)) == is_exempt
+
+
+@pytest.mark.parametrize(
+    ("pause_start_s", "is_split", "count"), [(5000, False, 1), (1000, False, 0), (5000, True, 0)]
+)
+def test_change_of_the_voters_that_stays_open_despite_both_quorums_is_reported(
+    timeliness, pause_start_s, is_split, count
+):
+    run = create_run([(0, END_S)])
+    old, new = (dict.fromkeys(names, 0) for names in (SATELLITES[:5], SATELLITES[1:6]))
+    for time_s, voter_sets in {0: [old], 1: [old, new], 9100: [new]}.items():
+        run.fleet_events["voters_changed"].append({"time_s": time_s, "voter_sets": voter_sets})
+    add_fault(run, "pause", SATELLITES[3:6], pause_start_s, 9000)
+    if is_split:
+        run.crosslinks = {link: [[9000, END_S, 10_000]] for link in run.crosslinks}
+    assert len(list(timeliness.check_voter_changes(run))) == count

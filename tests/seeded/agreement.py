@@ -16,7 +16,7 @@ with mock.patch.object(sys, "path", [str(Path(__file__).parents[2] / "checker"),
     check_promises, inclusion = map(importlib.import_module, ("check_promises", "inclusion"))
     carried_routes = importlib.import_module("carried_routes")
 
-P4_CHECKS = ("commit_gaps", "open_rounds", "delivery", "outcomes", "trainings")
+P4_CHECKS = ("commit_gaps", "open_rounds", "voter_changes", "delivery", "outcomes", "trainings")
 F2_CHECKS = ("inclusion_waits", "left_out_relays", "depletions", "resources")
 # By subject: the patterns of the two checkers' messages. Their groups identify the wait.
 SUBJECTS = {
@@ -25,6 +25,7 @@ SUBJECTS = {
         r"no commit from [\d.]+ s to ([\d.]+) s",
     ),
     "the open round of version {}": (r"rule 3: version (\d+)", r"version (\d+) was due"),
+    "the change of the voters from {} s": (r"change of the voters from ([\d.]+) s",),
     "the delivery of version {}": (r"no relay had version (\d+)",),
     "the outcome of relay-{} on version {}": (r"relay-(\d+)\.v(\d+) was ready",),
     "the version that relay-{} awaited from {} s": (
