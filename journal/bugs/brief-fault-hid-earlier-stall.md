@@ -15,7 +15,7 @@ Formats 1 to 5 do not log the voters, so a fault may have taken the quorum unsee
 ## Fix
 
 A partition, or three simultaneous victims, is treated as the exemption that it may have been: for its duration, plus W/2. A deadline that is missed even so is a violation.
-With carriers, one second can cost a pass, so such a fault before the deadline still leaves that wait unjudged. One after the deadline does not, and neither does a partition of carriers.
+With carriers, one second can cost a pass, so a first fix left a wait unjudged after any such fault before its deadline, and a partition of one server for 1 s still hid three violations. The rules are now judged a second time with those exemptions, which restart a bound as they do in format 6, and a miss that remains is a violation.
 
 ## Test
 

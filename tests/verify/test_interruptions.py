@@ -230,7 +230,7 @@ def test_carriers_rule_accepts_only_the_gaps_of_its_logs(tmp_path, name, delay_u
     with LogWriter(tmp_path / "run" / EVENT_LOG) as event_log:
         event_log.write([events.LogsInterrupted(RESUME_US, 0, True, name)])
     records = RunRecords(load_run(tmp_path / "run"))
-    results = RuleResults(records, check := Check("P4", ""))
+    results = RuleResults(records, check := Check("P4", ""), lambda miss: True)
     deadline_us = to_microseconds(records.manifests[1].time_s) - delay_us
     for rule in (1, 2, 3, 4):
         results.report_miss(rule, 0, RESUME_US, (0, deadline_us), "late")

@@ -108,6 +108,7 @@ def test_stall_before_format_6_is_reported_if_it_outlasts_the_faults(create_buil
     ("start_s", "duration_s", "result"),
     [
         (21 * WINDOW_S, 1, "violated"),
+        (12 * WINDOW_S, 1, "violated"),
         (9 * WINDOW_S, 14 * WINDOW_S, "partial"),
     ],
 )

@@ -12,15 +12,19 @@ from orbitsplit.verify.carriers.disturbances import Attempt, Disturbance, Distur
 from orbitsplit.verify.carriers.remaining_links import LinkLosses, RemainingLinks
 from orbitsplit.verify.carriers.route_table import create_grid
 from orbitsplit.verify.ground_links import select_two_way
+from orbitsplit.verify.intervals import Interval
 from orbitsplit.verify.links import Contacts, FloatArray
 from orbitsplit.verify.run_records import RunRecords
 
 
 class Attempts:
-    def __init__(self, records: RunRecords, contacts: Contacts) -> None:
+    def __init__(
+        self, records: RunRecords, contacts: Contacts, added_exemptions: Iterable[Interval] = ()
+    ) -> None:
         step_us = create_grid(records).step_us
         contacts = select_two_way(contacts, records.node_table)
-        links, self.core = RemainingLinks(records, contacts, 2 * step_us), Core(records)
+        links = RemainingLinks(records, contacts, 2 * step_us)
+        self.core = Core(records, added_exemptions)
         create_bounds = partial(DeliveryBounds, records, self.core, LinkLosses(records, step_us))
         self.bounds = create_bounds(links.remaining, True)
         self.disturbances = Disturbances(records, self.core, links, self.bounds, create_bounds)

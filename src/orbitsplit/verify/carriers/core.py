@@ -1,7 +1,7 @@
 """Where the core is at each time, and when a fault beyond the promises left none."""
 
 import itertools
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from functools import cached_property
 
 import numpy as np
@@ -16,9 +16,9 @@ from orbitsplit.verify.run_records import RunRecords
 
 
 class Core:
-    def __init__(self, records: RunRecords) -> None:
+    def __init__(self, records: RunRecords, added_exemptions: Iterable[Interval] = ()) -> None:
         self._records = records
-        self.exempt_periods = _list_exempt_periods(records)
+        self.exempt_periods = merge_intervals([*_list_exempt_periods(records), *added_exemptions])
         self.sinks: list[tuple[int, int, int]] = []  # a node, and the period in which it decides
         # The aggregator's faults, each with the part of the term that it overlaps.
         self.aggregator_faults: list[tuple[int, int, int]] = []

@@ -73,10 +73,8 @@ class CarriedProgress:
         outages = list_relay_outages(records)
         for gap, columns in itertools.groupby(np.flatnonzero(rules[late]), gaps[late].item):
             first_us, last_us = edges_us[gap : gap + 2]
-            intervals = {item: (starts_us[late[item]], ends_us[late[item]]) for item in columns}
-            for column, (start_us, end_us) in sorted(
-                intervals.items(), key=lambda item: results.may_lack_quorum(item[1])
-            ):
+            for column in columns:
+                start_us, end_us = starts_us[late[column]], ends_us[late[column]]
                 if measure_overlap_us(outages, start_us, end_us) <= window_us and any(
                     self._has_restarted_cycle(relay, start_us, end_us)
                     for relay in np.flatnonzero(late_cycles[:, column]).tolist()

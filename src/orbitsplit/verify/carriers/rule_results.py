@@ -1,16 +1,23 @@
 """The result of each of P4's rules in a job with carriers."""
 
+from collections.abc import Callable
+
 from orbitsplit.records.layout import LINK_LOG_PATTERN
-from orbitsplit.verify.intervals import measure_overlap_us
 from orbitsplit.verify.progress import describe_unknown_voters, report_turned_off_rules
 from orbitsplit.verify.run_records import RunRecords
 from orbitsplit.verify.verdict import Check
 
 RULES = (1, 2, 3, 4, 5)
+Miss = tuple[int, int, int | None]  # the rule, with 2 for 1, the start of the wait, and the relay
 
 
 class RuleResults:
-    def __init__(self, records: RunRecords, check: Check) -> None:
+    def __init__(
+        self, records: RunRecords, check: Check, is_certain: Callable[[Miss], bool]
+    ) -> None:
+        """`is_certain` returns whether a miss remains if the unlogged voters lacked a quorum."""
+        self._is_certain = is_certain
+        self.misses: set[Miss] = set()
         self._records, self.check = records, check
         self._results = dict.fromkeys(RULES, "not_applicable")
         self._results |= report_turned_off_rules(records, check, RULES)
@@ -18,10 +25,6 @@ class RuleResults:
     def apply_rule(self, rule: int) -> None:
         if self._results[rule] == "not_applicable":
             self._results[rule] = "kept"
-
-    def may_lack_quorum(self, period: tuple[float, float]) -> bool:
-        periods = self._records.unknown_quorum_periods
-        return measure_overlap_us(periods, int(period[0]), int(period[1])) > 0
 
     def report_miss(
         self,
@@ -32,12 +35,13 @@ class RuleResults:
         message: str,
         relay: int | None = None,
     ) -> None:
-        """Report a wait from `start_us` to `end_us`. Only a fault within `due` can excuse it.
+        """Report a wait from `start_us` to `end_us`, whose clock ran within `due`.
 
         A wait of rule 5 has a `relay`. Unless `due` is empty or the rule is 3, the link logs have
         the losses and routes on which its deadline depends.
         """
-        if self.may_lack_quorum(due):
+        self.misses.add(miss := (max(rule, 2), int(start_us), relay))
+        if not self._is_certain(miss):
             self.check.omissions.append(describe_unknown_voters(f"rule {rule}: {message}"))
             return
         records, names = self._records, [LINK_LOG_PATTERN] if rule != 3 and due[0] < due[1] else []
