@@ -181,17 +181,13 @@ def test_checkers_agree_on_a_wait_that_begins_in_an_exemption():
 
 
 def test_checkers_time_a_quorum_write_alike():
-    """A version's bytes take 10 s on a crosslink, and a commit is 6 s late."""
-    try:
-        Trial(4740000021).run(compares_checkers=True)
-    except ViolationError as error:
-        assert "disagreement" not in str(error)
+    """A version's bytes take 10 s on a crosslink, and both checkers find each commit in time."""
+    Trial(4740000021).run(compares_checkers=True)
 
 
-@pytest.mark.parametrize("seed", [3777000259, 3777000059])
-def test_failed_contacts_of_other_relays_extend_no_deadline(seed):
-    """The checkers must agree, whether or not the protocol meets these deadlines."""
-    try:
+@pytest.mark.parametrize(("seed", "rule"), [(3777000259, 4), (3777000059, 5)])
+def test_failed_contacts_of_other_relays_extend_no_deadline(seed, rule):
+    """Each seed has one known miss, which both checkers must report."""
+    with pytest.raises(ViolationError) as raised:
         Trial(seed).run(compares_checkers=True)
-    except ViolationError as error:
-        assert "disagreement" not in str(error)
+    assert [text[: len("P4: rule 4")] for text in raised.value.args] == [f"P4: rule {rule}"]

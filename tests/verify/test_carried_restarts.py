@@ -119,7 +119,7 @@ def test_checkers_agree_if_a_route_of_several_hops_barely_fits(seed):
     try:
         Trial(seed).run(compares_checkers=True)
     except ViolationError as error:
-        assert "disagreement" not in str(error)
+        assert all(text.startswith("P4: rule") for text in error.args), error
 
 
 @pytest.mark.xfail(strict=True, raises=ViolationError, reason="a known miss of rule 4")
