@@ -19,7 +19,7 @@ def test_sweep_judges_every_job(create_builder, tmp_path, process_limit):
     (tmp_path / "jobs/queued").mkdir()
     verdict = verify_sweep(tmp_path, process_limit)
     assert not verdict.passed
-    assert verdict.format_result() == "1 violation in 2 jobs; 1 unreadable; 1 not started"
+    assert verdict.format_result() == "1 violation in 1 of 2 jobs; 1 unreadable; 1 not started"
     assert "P5 VIOLATED" in verdict.format_text()
     jobs = json.loads(json.dumps(verdict.to_dict()))["jobs"]
     assert {name: job["passed"] for name, job in jobs.items()} == {

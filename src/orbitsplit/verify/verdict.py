@@ -170,8 +170,10 @@ class SweepVerdict:
         }
 
     def format_result(self) -> str:
-        parts = [f"{_format_violation_count(self.violation_count)} in {len(self.jobs)} jobs"]
         verdicts = self.jobs.values()
+        violating_count = sum(not verdict.passed for verdict in verdicts)
+        scope = f"{violating_count} of " * bool(violating_count) + f"{len(verdicts)} jobs"
+        parts = [f"{_format_violation_count(self.violation_count)} in {scope}"]
         counts = {
             "failed": sum(verdict.state == "failed" for verdict in verdicts),
             "not ended": sum(verdict.state == "unfinished" for verdict in verdicts),
