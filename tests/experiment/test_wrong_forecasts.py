@@ -1,5 +1,6 @@
 """The forecasts of `plan`, and the refusals that follow from them, agree with the job."""
 
+import itertools
 from pathlib import Path
 
 import pytest
@@ -238,3 +239,22 @@ def test_forecast_has_the_relays_bytes_with_a_small_model(tmp_path):
     links = ("relay_uplink", "relay_downlink")
     byte_count = sum(run.verdict.quantities[f"{link}_byte_count"] for link in links)
     assert byte_count <= 1.5 * 20 * sum(sizes[f"{link}_per_version"] for link in links)
+
+
+def test_forecast_has_the_budget_of_each_satellite_in_view(tmp_path):
+    """One satellite's budget carries only a few of the region's uploads in a round."""
+    settings = {
+        "fleet.sensors_per_relay": 1,
+        "fleet.regions": [{"name": "alps", "latitude_deg": 46.5, "relay_count": 24}],
+        "constellation": {"satellite_count": 200, "plane_count": 10, "altitude_km": 1500},
+        "links.crosslink_topology": "grid",
+        "links.satellite_uplink_kbit_s": 16,
+        "training.sensors_per_round": 1,
+        "training.steps_per_round": 1,
+        "stop": {"target_macro_recall": 0, "max_versions": 3},
+    }
+    scenario = load_scenario(None, overrides=settings)
+    expected_count = forecast.forecast_job(build_world(scenario)).workload.merged_count
+    manifests = run_finished_job(scenario, tmp_path / "run", {}).iterate_manifests()
+    count = sum(len(item.get("contributions", ())) for item in itertools.islice(manifests, 4))
+    assert count / 1.5 < expected_count < count * 1.5

@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from orbitsplit.contacts.rows import Rows, join_adjacent, select_rows
-from orbitsplit.fleet.geodesy import FloatArray
+from orbitsplit.fleet.geodesy import FloatArray, IntArray
 from orbitsplit.protocol.context import Environment
 from orbitsplit.scenario.sections.network import DEFAULT_MAX_STALENESS
 from orbitsplit.units import SECOND_US
@@ -122,6 +122,12 @@ class RelayLinks:
         self.cycles_us: FloatArray = (
             self._arrivals.find(uploads.add_spanning_time(ready_us)) - closes_us
         )
+
+    def list_gateway_samples(self, is_upload: bool) -> IntArray:
+        """Return a row for each sampled time and satellite at which a transfer can start."""
+        transfers = self._uploads if is_upload else self._downloads
+        satellites = transfers.rows["destination" if is_upload else "source"]
+        return np.column_stack([transfers.starts_us // transfers.sample_us, satellites])
 
     def find_contact_us(self, time_us: float, is_upload: bool) -> float:
         return self._find_next_us(self._contacts[is_upload], time_us)

@@ -1,7 +1,7 @@
 """The forecast of a job's versions and work, from which `plan` and the checks of `run` derive.
 
 It is an event loop over sampled relays. Each fetches a version, trains and uploads by the contact
-plan, and queues with its region for a satellite's budget. The job's commit rule closes the rounds.
+plan, and queues with its region for the budgets in view. The job's commit rule closes the rounds.
 Faults, losses, moves and control traffic are ignored. See journal/plan-forecast.md.
 """
 
@@ -11,6 +11,7 @@ import itertools
 import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -62,6 +63,17 @@ class RegionForecast:
     arrivals: list[tuple[int, int, float]] = field(default_factory=list)
     merges_per_relay_day: float = 0.0
     free_us: list[float] = field(default_factory=lambda: [0, 0])  # its downlink's and uplink's
+
+    @cached_property
+    def gateway_counts(self) -> list[float]:
+        """For downloads and uploads: the mean number of satellites in view, while there is one."""
+        counts = []
+        for is_upload in (False, True):
+            parts = [links.list_gateway_samples(is_upload) for links in self.links]
+            samples, satellites = np.concatenate(parts).T
+            pair_count = len(np.unique(samples * (satellites.max(initial=0) + 1) + satellites))
+            counts.append(max(pair_count, 1) / max(len(np.unique(samples)), 1))
+        return counts
 
     def list_stalenesses(self) -> list[int]:
         return [item[0] for item in self.arrivals]
@@ -229,14 +241,18 @@ class _Forecaster:
             heapq.heappush(self._events, event)
 
     def _queue_transfer(self, relay: _Relay, is_upload: bool) -> float:
-        """Return when the region's earlier transfers have had their contact time."""
+        """Return when the region's earlier transfers have had their contact time.
+
+        Its relays spread over the satellites in view, each of which has its own budget.
+        """
         if self._is_ideal:
             return self._now_us
         free_us, links = relay.region.free_us, relay.links
+        transfer_us = self._transfers_us[is_upload] / relay.region.gateway_counts[is_upload]
         start_us = max(self._now_us, free_us[is_upload])
         free_us[is_upload] = links.find_contact_us(start_us, is_upload)
-        free_us[is_upload] += relay.weight * self._transfers_us[is_upload]
-        return start_us + (relay.weight - 1) / 2 * self._transfers_us[is_upload]
+        free_us[is_upload] += relay.weight * transfer_us
+        return start_us + (relay.weight - 1) / 2 * transfer_us
 
     def _request_version(self, relay: _Relay) -> None:
         """The relay needs a status from now on, which has its outcome and a later version."""
