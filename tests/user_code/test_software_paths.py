@@ -73,3 +73,9 @@ def test_change_below_a_cache_variable_is_noticed(tmp_path, name, changed_name):
     write_files(directory, {name: "2"})
     message = run_header(tmp_path, header, variables, "--resume", exit_status=2)
     assert f"{directory}{changed_name} has changed" in message
+
+
+def test_job_sees_no_gpu(tmp_path):
+    """With one, autograd would fail in the workers, which are forked after the model's checks."""
+    header = "import os\nassert os.environ['CUDA_VISIBLE_DEVICES'] == ''"
+    run_header(tmp_path, header, {"CUDA_VISIBLE_DEVICES": "0"})

@@ -52,6 +52,9 @@ SERVER_ENVIRONMENT = {
     "OMP_NUM_THREADS": "1",
     "OPENBLAS_NUM_THREADS": "1",
     "MKL_NUM_THREADS": "1",
+    # If PyTorch sees a GPU, even a backward pass on the CPU starts a thread for that device, and
+    # autograd then fails in each forked worker. No task computes on a GPU.
+    "CUDA_VISIBLE_DEVICES": "",
     # With glibc's defaults, every training step maps and unmaps its buffers.
     "MALLOC_TRIM_THRESHOLD_": "1073741824",
     "MALLOC_MMAP_THRESHOLD_": "33554432",
