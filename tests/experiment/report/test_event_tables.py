@@ -47,3 +47,12 @@ def test_a_term_has_its_anchor_and_the_end_of_that_pass(run_with_tables):
     ]
     assert max(delays_s) > 0  # So no column may say that the satellite is over its anchor.
     assert "Over" not in tables["aggregators"][0]
+
+
+@pytest.mark.parametrize("duration", [{}, {"duration_s": 5000}], ids=["permanent", "long"])
+def test_a_fault_that_the_job_has_survived_has_no_later_gap(run_with_tables, duration):
+    pause = {"kind": "pause", "targets": ["relay-0"], "at_s": 100}
+    outage = {"kind": "link_outage", "targets": ["relays"], "at_s": 2000, "duration_s": 3500}
+    _, tables = run_with_tables([pause | duration, outage])
+    pause_gap_s, outage_gap_s = (row["Commit gap (s)"].number for row in tables["faults"])
+    assert pause_gap_s < 1000 and outage_gap_s > 2500

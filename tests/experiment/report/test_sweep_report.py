@@ -8,6 +8,7 @@ import pytest
 
 from orbitsplit import run_sweep
 from orbitsplit.experiment.analysis.report import write_report
+from orbitsplit.experiment.analysis.report.best_setting import describe_best_setting
 from orbitsplit.experiment.analysis.report.charts import use_report_style
 from orbitsplit.experiment.analysis.report.sweep_charts import (
     choose_styles,
@@ -79,11 +80,33 @@ def test_band_interpolates_and_holds_the_last_value():
     assert band["ended_job_count"].tolist() == [0, 0, 1]
 
 
-def test_median_counts_an_unreached_job_as_slowest_and_ignores_a_failed_one():
+def test_median_counts_an_unreached_or_failed_job_as_slowest():
     reached = [create_job(target_time_s=time_s) for time_s in (10, 30)]
     unreached, failed = create_job("target not reached"), create_job("failed")
-    assert JobGroup("", [*reached, unreached, failed]).compute_median_target_time_s() == 30
+    running = create_job("running")
+    assert JobGroup("", [*reached, unreached, running]).compute_median_target_time_s() == 30
+    assert JobGroup("", [*reached, failed]).compute_median_target_time_s() == 30
+    assert JobGroup("", [*reached, unreached, failed]).compute_median_target_time_s() is None
     assert JobGroup("", [*reached, unreached, unreached]).compute_median_target_time_s() is None
+
+
+@pytest.mark.parametrize("state", ["reached", "finished"])
+@pytest.mark.parametrize(
+    ("failed_count", "best", "ending"),
+    [
+        (1, "2 (fragile)", "although 1 of its 5 jobs failed"),
+        (4, "1 (reference)", "at least half of the ended jobs of no. 2 failed"),
+    ],
+)
+def test_best_setting_is_not_one_whose_jobs_mostly_failed(state, failed_count, best, ending):
+    reference = [create_job(state, 20, [(20, 0.5)], seed=seed) for seed in range(5)]
+    fragile = [
+        create_job("failed" if seed < failed_count else state, 10, [(10, 0.9)], seed=seed)
+        for seed in range(5)
+    ]
+    groups = [JobGroup("reference", reference), JobGroup("fragile", fragile, number=2)]
+    sentence = describe_best_setting(groups)
+    assert sentence.startswith(f"The best setting is no. {best}") and ending in sentence
 
 
 def test_line_style_shows_the_last_of_two_swept_keys():

@@ -24,7 +24,8 @@ MAX_NUMBER_COUNT = 8
 def describe_best_setting(groups: Sequence[JobGroup]) -> str:
     """Rank by the median time to a common target if a setting has one, and else by the final recall.
 
-    Central training is a reference, so it competes only with itself.
+    Central training is a reference, so it competes only with itself. A setting whose jobs failed as
+    often as they completed has results of its luckiest seeds only, so it yields to any other.
     """
     complete = [
         group for group in groups if any(job.is_complete and job.metrics for job in group.jobs)
@@ -32,6 +33,14 @@ def describe_best_setting(groups: Sequence[JobGroup]) -> str:
     candidates = [group for group in complete if not is_central(group.jobs[0].inputs)] or complete
     if not candidates:
         return "No job is complete, so no setting is the best yet."
+    scope = " apart from central training" * (len(candidates) < len(complete))
+    unreliable = [
+        group
+        for group in candidates
+        if group.failed_count >= sum(job.is_complete for job in group.jobs)
+    ]
+    omitted = [group.number for group in unreliable] if len(unreliable) < len(candidates) else []
+    candidates = [group for group in candidates if group.number not in omitted]
     times_s = {group.number: group.compute_median_target_time_s() for group in candidates}
     compare: Comparison
     if any(times_s.values()) and has_one_target(*candidates):
@@ -52,9 +61,10 @@ def describe_best_setting(groups: Sequence[JobGroup]) -> str:
         result = f"a mean final macro recall of {compute_mean_recall(best):.3f}"
         result += " on the relays' own species" * (column != "macro_recall")
         rivals, compare = candidates, partial(compare_recalls, column=column)
+    if best.failed_count:
+        result += f", although {best.failed_count} of its {len(best.jobs)} jobs failed"
     if len(groups) == 1:
         return f"The only setting has {result}."
-    scope = " apart from central training" * (len(candidates) < len(complete))
     scope += " so far" * any(
         job.state in ("pending", "running", "interrupted") for group in groups for job in group.jobs
     )
@@ -70,4 +80,7 @@ def describe_best_setting(groups: Sequence[JobGroup]) -> str:
         )
     if numbers := [key for key, item in differences.items() if isinstance(item, str)]:
         sentence += f"; it is not comparable with no. {join_names(numbers, MAX_NUMBER_COUNT)}"
+    if omitted:
+        names = join_names(list(map(str, omitted)), MAX_NUMBER_COUNT)
+        sentence += f"; at least half of the ended jobs of no. {names} failed"
     return f"{sentence}."

@@ -19,6 +19,8 @@ from orbitsplit.records.run import Run
 from orbitsplit.units import NEVER_US, to_seconds
 
 MAX_ROW_COUNT = 500
+# The open round can commit in spite of a fault. A second commit shows that the job works with it.
+FAULT_GAP_COUNT = 2
 MAX_NAMED_VICTIM_COUNT = 8
 MAX_LISTED_VICTIM_COUNT = 50_000  # in the expanded lists of all rows
 
@@ -32,8 +34,8 @@ def build_event_tables(run: Run, commit_times_s: Sequence[float]) -> list[Table]
     gaps_us = list_commit_gaps_us(commit_times_s, run.read_stop_time_s() or get_end_time_s(run))
     fault_caption = (
         "The successor replaced an aggregator that the fault removed, and the stall is the time "
-        "until it had. The commit gap is the longest that overlaps the fault, until training "
-        "stopped."
+        "until it had. The commit gap is the longest that overlaps the fault, until the "
+        "second commit after its start or the end of training."
     )
     term_caption = (
         "A term begins with its first quorum write. Its anchor is the region whose pass limits it. "
@@ -93,7 +95,7 @@ def _format_fault(
         to_seconds(end_us - start_us)
         for start_us, end_us in gaps_us
         if start_us <= max(fault.time_us, fault.end_us - 1) and fault.time_us < end_us
-    ]
+    ][:FAULT_GAP_COUNT]
     details = [fault.kind.replace("_", " ")]
     details += [f"{fault.disk} disk"] * (fault.kind == "crash")
     details += [f"rate x {fault.rate_factor:g}"] * (fault.rate_factor > 0)

@@ -104,12 +104,19 @@ class JobGroup:
     parts: tuple[str, ...] = ()  # of `label`, one for each key
     rank: int = 0  # by the keys' values
 
+    @property
+    def failed_count(self) -> int:
+        return sum(job.state == "failed" for job in self.jobs)
+
     def compute_median_target_time_s(self) -> float | None:
-        """Return the median over the complete jobs, or None unless most reached the target."""
+        """Return the median over the ended jobs, or None unless most reached the target.
+
+        A failed job counts as infinitely slow, because failures tend to spare the fastest seeds.
+        """
         times_s = [
             math.inf if job.target_time_s is None else job.target_time_s
             for job in self.jobs
-            if job.is_complete
+            if job.is_complete or job.state == "failed"
         ]
         median_s = statistics.median(times_s) if times_s else math.inf
         return median_s if math.isfinite(median_s) else None
