@@ -148,7 +148,7 @@ def test_every_drawn_point_of_a_sweep_is_in_its_figures_table():
     ]
     with use_report_style():
         chart = plot_bands_by_time(group_jobs(jobs))
-        target_rows = plot_time_to_target(group_jobs(jobs)).rows
+        target_rows = plot_time_to_target(group_jobs([*jobs, create_job(target_time_s=3600)])).rows
     points = {tuple(point) for line in chart.figure.axes[0].lines for point in line.get_xydata()}
     assert points == {
         (row["time_s"] / 3600, row["macro_recall" if "job" in row else "mean"])
