@@ -106,6 +106,11 @@ def list_class_recalls(metric_row: Mapping[str, Any], is_shared: bool = False) -
     }
 
 
+def count_inclusions(run: Run, version_count: int) -> list[int]:
+    """Return, by relay, its contributions to the first `version_count` versions."""
+    return _Inclusions(run, version_count).counts
+
+
 class _Inclusions:
     """The entries of the first `version_count` manifests."""
 

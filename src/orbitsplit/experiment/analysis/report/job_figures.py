@@ -3,6 +3,7 @@
 import operator
 import re
 from collections.abc import Callable
+from functools import partial
 from typing import Any, NamedTuple
 
 from orbitsplit.experiment.analysis.report.charts import (
@@ -31,7 +32,12 @@ from orbitsplit.experiment.analysis.report.timeline import plot_timeline
 from orbitsplit.experiment.analysis.report.timeline_entries import list_timeline_entries
 from orbitsplit.experiment.analysis.report.verdicts import Verdict
 from orbitsplit.experiment.analysis.report.world_map import plot_map
-from orbitsplit.experiment.measures import compute_measures, get_end_time_s, list_class_recalls
+from orbitsplit.experiment.measures import (
+    compute_measures,
+    count_inclusions,
+    get_end_time_s,
+    list_class_recalls,
+)
 from orbitsplit.records.run import Run
 
 _UNDRAWN_COLUMN = re.compile(r"(?!(local_)?recall_)\w+_\d+")  # unless it is the target's
@@ -51,8 +57,14 @@ def save_job_figures(run: Run, verdict: Verdict) -> JobFigures:
 
     def save_fleet_charts() -> tuple[dict[str, Any], list[SavedChart]]:
         measures = compute_measures(run, verdict)
-        charts = _plot_fleet_charts(run, metrics, measures) if has_fleet else []
-        return measures, save_charts(charts, run.path)
+        plots = _list_fleet_plots(run, metrics, measures) if has_fleet else []
+        return measures, map_in_processes(save_plot, plots)
+
+    def save_plot(plot: Callable[[], Chart]) -> SavedChart:
+        return save_charts([plot()], run.path)[0]
+
+    def plot_inclusion_map(metrics: Metrics) -> Chart:
+        return plot_map(run, count_inclusions(run, len(metrics)))
 
     def save_timeline() -> tuple[list[SavedChart], list[TimeMap]]:
         if not (has_fleet and (end_s := get_end_time_s(run))):
@@ -71,6 +83,7 @@ def save_job_figures(run: Run, verdict: Verdict) -> JobFigures:
     has_recalls = bool(list_class_recalls(last_metrics))
     steps: list[Callable[[], Any]] = [
         save_fleet_charts,
+        create_step(has_fleet, plot_inclusion_map),
         save_timeline,
         create_step(bool(metrics), plot_recall_by_time, target, floor, target_version, is_shared),
         create_step(has_recalls, plot_recall_by_species, run.info["class_names"]),
@@ -80,10 +93,10 @@ def save_job_figures(run: Run, verdict: Verdict) -> JobFigures:
         ),
     ]
     load_pdf_backend()
-    (measures, fleet), (timeline, time_map), recall, species, loss, regions = map_in_processes(
-        operator.call, steps
+    (measures, fleet), maps, (timeline, time_map), recall, species, loss, regions = (
+        map_in_processes(operator.call, steps)
     )
-    blocks = [*recall, *loss, *timeline, *species, *regions, *fleet, *time_map]
+    blocks = [*recall, *loss, *timeline, *species, *regions, *fleet, *maps, *time_map]
     return JobFigures(measures, last_metrics, blocks)
 
 
@@ -104,11 +117,14 @@ def _read_drawn_metrics(run: Run, target_column: str) -> tuple[Metrics, dict[str
     return rows, last_row
 
 
-def _plot_fleet_charts(run: Run, metrics: Metrics, measures: dict[str, Any]) -> list[Chart]:
-    relays, charts = measures["relays"], []
+def _list_fleet_plots(
+    run: Run, metrics: Metrics, measures: dict[str, Any]
+) -> list[Callable[[], Chart]]:
+    plots: list[Callable[[], Chart]] = []
     if measures["staleness"]["counts"]:
-        charts += [plot_inclusion(relays, run.info["region_names"]), plot_outcomes(measures)]
+        plots.append(partial(plot_inclusion, measures["relays"], run.info["region_names"]))
+        plots.append(partial(plot_outcomes, measures))
     bytes_by_version = measures["bytes_by_version"][: len(metrics)]
     if any(row["relay_uplink_byte_count"] for row in bytes_by_version):
-        charts.append(plot_recall_by_bytes(bytes_by_version, metrics, read_target(run)))
-    return [*charts, plot_map(run, [relay["inclusion_count"] for relay in relays])]
+        plots.append(partial(plot_recall_by_bytes, bytes_by_version, metrics, read_target(run)))
+    return plots
