@@ -18,12 +18,14 @@ That list of words decides what is accepted, so a gap in it costs a rename inste
 
 A table of equivalent words remains, because `height` shares neither a word nor a unit with `altitude_m`. A bare word outside it gets only the warning.
 
-The rule runs once for each header.
+The rule runs once for each header. If a name matches, the first block of its cells decides: dates are no quantity, words without a digit are no measurement, and a value above 100 is no fraction.
+That replaced a list of subjects whose start may be a date, which lacked `visit_start`. A start whose dates differ within one recording is still refused, because it gives segments.
 
 ## Wrong guesses
 
 - Any shared word refused `sample_rate`, `accel_z` and the temperatures `T1` and `T2`. Common words now count only in a name without another subject.
 - A percentage matched `awake_fraction`, also as `humidity (%)`. Dimensionless units now need a word.
+- Dividing names into words lost `hMSL`, and took `duty_cycle` for a period, so the suggested name gave sensors that never slept.
 - Abbreviations of equivalent words took xeno-canto's `rec`, its recordist, for a recorder.
 
 ## Cost

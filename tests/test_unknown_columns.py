@@ -117,6 +117,35 @@ def test_other_column_is_named(tmp_path, caplog, kind, columns):
         assert caplog.messages[-1].endswith(f"table.csv: unused columns: {column!r}")
 
 
+@pytest.mark.parametrize(
+    ("kind", "column", "cell", "expected"),
+    [
+        ("sensors", "duty_cycle", "10", "awake_fraction"),
+        ("sensors", "DutyCycle", "0.1", "awake_fraction"),
+        ("sensors", "sensor duty cycle", "10%", "awake_fraction"),
+        ("sensors", "duty_cycle", "600", "duty_period_s"),
+        ("sensors", "duty_cycle_s", "10", "duty_period_s"),
+        ("sensors", "battery", "9 Wh", "battery_wh"),
+        ("sensors", "battery", "lithium", None),
+        ("sensors", "battery_installed", "2026-05-01", None),
+        ("track", "landing", "yes", "landed"),
+        ("track", "height", "", "altitude_m"),
+        ("track", "height", "2026", "altitude_m"),
+        ("index", "visit_start", "2026-05-01 06:00", None),
+        ("index", "visit_start", "06:00", "start_s"),
+    ],
+)
+def test_cells_decide_what_a_column_could_be(tmp_path, caplog, kind, column, cell, expected):
+    header, row, *_ = FILES[kind]
+    text = f"{header},{column}\n{row},{cell}\n"
+    if expected:
+        with pytest.raises(InputError, match=f"did you mean {expected}"):
+            read_file(tmp_path / "table.csv", kind, text)
+    else:
+        read_file(tmp_path / "table.csv", kind, text)
+        assert caplog.messages[-1].endswith(f"unused columns: {column!r}")
+
+
 def test_note_is_not_named(tmp_path, caplog):
     read_with_column(tmp_path, "sensors", "Notes on battery_wh")
     assert not caplog.messages

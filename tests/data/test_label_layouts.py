@@ -341,11 +341,19 @@ def test_id_with_a_thousands_separator_is_no_list(tmp_path, labels, expected):
         assert [name for (name,) in list_usable(source, "species")] == expected
 
 
-@pytest.mark.parametrize("subject", ["file", "recording", "session", "survey"])
+@pytest.mark.parametrize("subject", ["file", "recording", "survey", "visit", "transect"])
 def test_start_of_a_recording_is_refused_only_if_it_may_be_an_offset(tmp_path, subject):
     create_files(tmp_path, ["a.wav"])
     header = f"file,species,{subject}_start,{subject}_end"
-    for date in ("2026-05-01 06:00:00", "1/5/26 6:00", "20260501T060000", "1 May 2026", "dawn"):
+    for date in (
+        "2026-05-01 06:00:00",
+        "1/5/26 6:00",
+        "20260501T060000",
+        "1 May 2026",
+        "01.05.2026 06:00",
+        "20260501",
+        "dawn",
+    ):
         source = write_index(tmp_path, header, f"a.wav,owl,{date},{date}")
         assert list_usable(source, "segment_s") == [(None,)]
     for cells in (
@@ -370,17 +378,16 @@ def test_offset_within_a_recording_is_refused(tmp_path, subject, pattern):
         find_recordings(source)
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="only listed subjects may have dates")
-def test_dates_of_a_visit_are_no_offsets(tmp_path):
-    create_files(tmp_path, ["a.wav"])
-    source = write_index(tmp_path, "file,species,visit_start", "a.wav,owl,2026-05-01 06:00:00")
-    assert list_usable(source, "segment_s") == [(None,)]
+def test_dates_that_differ_within_a_file_are_refused(tmp_path):
+    lines = ["a.wav,owl,2026-05-01 06:00:00", "a.wav,wren,2026-05-01 06:00:07"]
+    with pytest.raises(InputError, match="differs between the rows of one file"):
+        find_recordings(write_index(tmp_path, "file,species,call_start", *lines))
 
 
 @pytest.mark.parametrize(
     "cell",
     ["2000 milliseconds", "0m2s", "PT2S", "00:00:02:12", "P0DT0H0M2.500000S", "120000 samples",
-     "00.01.30", "1899-12-31T00:00:02Z", "-1"],
+     "00.01.30", "1899-12-31T00:00:02Z", "1970-01-01 00:00:02", "-1"],
 )  # fmt: skip
 def test_start_of_a_recording_without_a_date_is_refused(tmp_path, cell):
     create_files(tmp_path, ["a.wav"])

@@ -1,6 +1,5 @@
 """Finds the segments' times in an index that lacks `start_s` and `end_s`, so that none is ignored."""
 
-import contextlib
 import itertools
 import re
 from collections.abc import Hashable, Sequence
@@ -9,16 +8,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from orbitsplit.errors import InputError
+from orbitsplit.tables.cells import are_dates
 from orbitsplit.tables.names import is_ignored_column, normalize_column
 from orbitsplit.tables.parser import Table
 from orbitsplit.tables.reader import read_table
-from orbitsplit.tables.unknown_columns import report_unused_columns
+from orbitsplit.tables.unknown_columns import find_intended_column, report_unused_columns
 
 _TIME_UNIT = "(time)?(s|secs?|seconds|ms|samples?)?$"
 _SUBJECT = "(t|time|segment|clip|call|event|selection|annotation|label|window|file)?"
-_START = re.compile(
-    f"({_SUBJECT}|recording|session|survey)(start|begin|onset|offset|from){_TIME_UNIT}"
-)
+_START = re.compile(f"{_SUBJECT}(start|begin|onset|offset|from){_TIME_UNIT}")
 # Alone, one of these is as likely a temperature or a position.
 _LOWER = re.compile(f"({_SUBJECT}([tx]min|mint|mintime)|(t|time)(0|1|min)){_TIME_UNIT}")
 _UPPER = re.compile(f"({_SUBJECT}([tx]max|maxt|maxtime)|(t|time)(1|2|max)){_TIME_UNIT}")
@@ -33,10 +31,6 @@ _POSSIBLE_POSITION = re.compile(
 _BIRDCLEF_WINDOW_S = 5
 _CELL = re.compile(r"(?:0 days?,? )?(.*?)(?:(ms|min|s)(?:ec|econd|ute)?s?)?$", re.DOTALL)
 _UNITS_S = {"ms": 0.001, "min": 60}
-_DATED_START = re.compile("(recording|session|survey)(start|begin)(time)?")
-_DATE = re.compile(
-    r"\b(19|20)\d\d([-/.]\d+[-/.]\d|\d{4}T)|\d/\d+/\d|(\d[-.]\d+[-.]|[a-zA-Z]{3},? )(19|20)\d\d\b"
-)
 
 
 def read_unnamed_segments(table: Table) -> list[tuple[float, float] | None]:
@@ -90,18 +84,28 @@ def _read_times(table: Table) -> dict[str, NDArray[np.float64]]:
     columns = {}
     for name in table.header:
         if name not in table and normalize_column(name) and not is_ignored_column(name):
-            with contextlib.suppress(InputError):  # such as a repeated column, or a long text
-                cells = read_table(table.path, {"file": str}, {name: str}, is_partial=True)[
-                    name
-                ].tolist()
-                values = np.array(list(map(_parse_time, cells)))
-                # Without a date, it can be an offset in any notation, such as `0m2s` or `PT2S`.
-                has_offset = _DATED_START.fullmatch(normalize_column(name)) and any(
-                    re.search(r"\d", cell) and not _DATE.search(cell) for cell in cells
-                )
-                if has_offset or (np.any(values >= 0) and not np.any(values < 0)):
-                    columns[name] = values
+            try:
+                column = read_table(table.path, {"file": str}, {name: str}, is_partial=True)[name]
+            except InputError:  # such as a repeated column, or a long text
+                continue
+            cells = column.tolist()
+            if find_intended_column(name, ("start_s", "end_s")) and are_dates(cells):
+                _check_dates(table, name, cells)
+            values = np.array(list(map(_parse_time, cells)))
+            if np.any(values >= 0) and not np.any(values < 0) and not are_dates(cells):
+                columns[name] = values
     return columns
+
+
+def _check_dates(table: Table, name: str, cells: list[str]) -> None:
+    """A start with a date is that of the whole file, unless it differs between the file's rows."""
+    pairs = {pair for pair in zip(table["file"].tolist(), cells, strict=True) if pair[1]}
+    if len(pairs) > len({file for file, _ in pairs}):
+        raise InputError(
+            f"{table.path}: {name[:80]!r} differs between the rows of one file, so it may give a "
+            "segment's times; did you mean start_s and end_s, in seconds? To have a column "
+            'ignored, start its name with "note"'
+        )
 
 
 def _parse_time(cell: str) -> float:

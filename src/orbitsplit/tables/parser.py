@@ -137,6 +137,11 @@ class TableParser:
             line_number, f"{line[:200]!r} has no column {', '.join(missing)}; {expected}"
         )
 
+    def read_first_cells(self, name: str) -> list[str]:
+        """Consume the first block of rows, and return its cells of the column `name`."""
+        index, text = self.header.index(name), next(self._read_blocks(), "")
+        return [cells[index].strip() for _, cells in self._split_rows(io.StringIO(text))]
+
     def parse_rows(self, max_row_count: int, converters: Mapping[str, Converter] = {}) -> Table:
         blocks: list[_Block] = []
 

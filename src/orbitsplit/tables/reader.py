@@ -41,6 +41,12 @@ def read_table(
     rows; its required columns must be numbers.
     """
     path = Path(path)
+
+    def read_cells(name: str) -> list[str]:
+        with open_text(path, max_row_count) as stream:
+            parser = TableParser(path, stream, required, optional, has_literal_quotes)
+            return parser.read_first_cells(name)
+
     with open_text(path, max_row_count) as stream:
         parser = TableParser(path, stream, required, optional, has_literal_quotes)
         if not is_partial:
@@ -52,7 +58,11 @@ def read_table(
             absent_columns = [n for n in optional if n not in (*parser.header, *exact_columns)]
             for name in names:
                 if intended := find_intended_column(
-                    name, absent_columns, required, is_spelling_only=format_name is not None
+                    name,
+                    absent_columns,
+                    required,
+                    is_spelling_only=format_name is not None,
+                    read_cells=read_cells,
                 ):
                     raise InputError(
                         f"{path}, line {parser.line_count}: unknown column {name[:80]!r}; did you "

@@ -1,7 +1,7 @@
 """The rule for a column that no reader uses: it is named, or refused if it could be an absent one.
 
 It could be if it has nearly the spelling, a word or the physical dimension of an absent optional
-column, unless its unit or another of its words shows that it holds something else.
+column, unless its unit, another of its words or its cells show that it holds something else.
 """
 
 import difflib
@@ -10,9 +10,10 @@ import itertools
 import logging
 import mmap
 import re
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
 from unicodedata import normalize
 
+from orbitsplit.tables.cells import are_dates, are_words, may_be_fractions
 from orbitsplit.tables.earlier_columns import is_format_5_synonym
 from orbitsplit.tables.names import is_ignored_column, normalize_column
 from orbitsplit.tables.reader_rules import get_reader_rules
@@ -39,8 +40,8 @@ _MEANINGS = (
     "antenna dish",
     "battery capacity energy",
     "step compute | duration",
-    "awake duty uptime sleep | active on",
-    "period interval | cycle duration",
+    "awake duty dutycycle uptime sleep | active on",
+    "period interval | cycle dutycycle duration",
     "wake wakeup phase | offset",
     "kbit bandwidth throughput bitrate datarate uplink | rate data bit link tx rx",
     "rate bitrate datarate bandwidth throughput kbit",
@@ -84,8 +85,6 @@ _CHARGE_WORDS = {"level", "soc", "charge", "remaining", "cycles"}  # other subje
 _OTHER_OBJECTS = {"wave", "snow", "fence", "cover", "sd", "card"}
 _OTHER_STREAMS = {"audio", "last", "fiber", "fibre", "serial", "file", "recordings"}
 _OTHER_INTERVALS = {"deployment", "file", "date", "utc"}  # Their start is no offset in a recording.
-# Usually a date. `data.index_times` refuses such a start if its cells could be offsets.
-_INTERVAL_BOUND = re.compile("(recording|session|survey)(start|begin|end|stop)(time)?")
 _PREPOSITION = re.compile(r"\b(?:above|below|over|at|in|of|per)\b")
 # These measure the subject that another word names, as in `pass_length_s` and `clip_length_s`.
 _MEASURES = {"length", "duration", "peak"}
@@ -101,25 +100,48 @@ def find_intended_column(
     required_columns: Iterable[str] = (),
     *,
     is_spelling_only: bool = False,
+    read_cells: Callable[[str], list[str]] = lambda name: [],
 ) -> str | None:
-    """Return the absent column that the unknown column `name` could be, if any."""
-    rules = get_reader_rules()
-    if is_ignored_column(name) or not rules.is_strict:
+    """Return the absent column that the unknown column `name` could be, if any.
+
+    `read_cells` returns some cells of a column, and is called only if its name resembles one.
+    """
+    if is_ignored_column(name) or not get_reader_rules().is_strict:
         return None
-    key = normalize_column(name)
+    columns = _rank_columns(name, absent_columns, required_columns, is_spelling_only)
+    if not columns:
+        return None
+    cells = read_cells(name)
+    if are_dates(cells):
+        return None
+    if are_words(cells):  # A fraction or a flag may be written as `yes` or `always`.
+        columns = [column for column in columns if _find_dimension(column) in (None, "fraction")]
+    if not may_be_fractions(cells):
+        columns.sort(key=lambda column: _find_dimension(column) == "fraction")
+    return next(iter(columns), None)
+
+
+def _rank_columns(
+    name: str,
+    absent_columns: Iterable[str],
+    required_columns: Iterable[str],
+    is_spelling_only: bool,
+) -> list[str]:
+    """Return the `absent_columns` that `name` resembles, with the closest first."""
+    key, format_version = normalize_column(name), get_reader_rules().format_version
     columns = {normalize_column(column): column for column in absent_columns}
-    if rules.format_version >= 6 and not is_spelling_only:
+    if format_version >= 6 and not is_spelling_only:
         dimension = _parse_name(name)[1]
         columns = {k: c for k, c in columns.items() if dimension in (None, _find_dimension(c))}
     if matches := difflib.get_close_matches(key, columns, 1, cutoff=0.8):
-        return columns[matches[0]]
+        return [columns[matches[0]]]
     if is_spelling_only:
-        return None
-    if rules.format_version < 6:
-        return next((c for c in columns.values() if is_format_5_synonym(key, c)), None)
+        return []
+    if format_version < 6:
+        return [column for column in columns.values() if is_format_5_synonym(key, column)]
     table_words = {word for column in required_columns for word in _parse_name(column)[0]}
     scores = {column: _score_match(name, column, table_words) for column in columns.values()}
-    return max(filter(scores.__getitem__, scores), key=scores.__getitem__, default=None)
+    return sorted(filter(scores.__getitem__, scores), key=scores.__getitem__, reverse=True)
 
 
 def report_unused_columns(source: str, names: Iterable[str]) -> None:
@@ -139,6 +161,9 @@ def _parse_name(name: str) -> tuple[list[str], str | None]:
     text = re.sub(r"(?<=[a-z]{2})(?=[A-Z])|(?<=[A-Z])(?=[A-Z][a-z]{2})", " ", text).casefold()
     words = re.findall(r"[^\W\d_]+", text)
     text = " ".join(part for word in words for part in _AFFIX.split(word) if part)
+    text = text.replace(
+        "duty cycle", "dutycycle"
+    )  # It is a fraction, although a cycle is a period.
     for dimension, pattern in _UNITS.items():
         # Alone, a letter is rather a variable, such as `h` for a height.
         if len(text) > 1 and (match := re.search(rf"\b({pattern})$", text)):
@@ -180,7 +205,7 @@ def _score_match(name: str, column: str, table_words: Collection[str]) -> int:
     if not dimension:
         others |= _OTHER_DIMENSIONS.intersection(phrase)
         others |= _OTHER_INTERVALS.intersection(phrase) if own_words & {"start", "end"} else set()
-    if others - specific - common or _INTERVAL_BOUND.fullmatch(normalize_column(name)):
+    if others - specific - common:
         return 0
     measures = _MEASURES.intersection(words) - common
     subject_words = [word for word in words if word not in _FILLER_WORDS | measures]
@@ -194,6 +219,9 @@ def _score_match(name: str, column: str, table_words: Collection[str]) -> int:
     score += "".join(words) in specific
     if dimension and not _MEASURES.intersection(words):
         score += dimension not in _DIMENSIONLESS or not words
+    # Its pattern also divides a compound such as `hMSL` or `rtk_z`, whose parts are too short here.
+    if column == "altitude_m" and not score:
+        score = is_format_5_synonym(normalize_column(name), column)
     return score and score + len(set(words).intersection(column_words))
 
 
