@@ -1,5 +1,7 @@
 """The `classes` of a factory's data sets are compared through the data sets that wrap them."""
 
+import enum
+
 import numpy as np
 import pytest
 from tests.experiment.studies import write_study
@@ -169,3 +171,55 @@ def test_mappings_of_the_splits_are_compared_by_their_indices():
         _parse_result({"train": train, "test": test})
     train.classes, test.classes = {"a", "b"}, {"b", "a"}
     assert _parse_result({"train": train, "test": test, "class_names": "ba"})[1] == ["b", "a"]
+
+
+@pytest.mark.parametrize("wrap", [lambda clips: clips, WRAPPERS[0]])
+@pytest.mark.parametrize(
+    ("key", "mapping"),
+    [
+        ("class_to_idx", {"a": 1, "b": 0}),
+        ("label2id", {"b": 0, "a": 1}),
+        ("id2label", {1: "a", 0: "b"}),
+    ],
+)
+def test_mapping_that_contradicts_the_classes_is_refused(wrap, key, mapping):
+    setattr(clips := Clips("ab"), key, mapping)
+    result = {"train": wrap(clips), "test": wrap(clips)}
+    with pytest.raises(InputError, match=f"classes and .*{key} give the labels different names"):
+        _parse_result(result)
+    assert _parse_result(result | {"class_names": mapping})[1] == ["b", "a"]
+    for names in (["b", "a"], ["owl", "wren"]):
+        clips.classes = names
+        assert _parse_result(result)[1] == names
+
+
+class Series:
+    """It iterates over its values and is indexed by its keys, as pandas' is."""
+
+    def __init__(self, values, index, index_name=None):
+        self.values, self.index = values, type("Index", (list,), {"name": index_name})(index)
+
+    def __iter__(self):
+        return iter(self.values)
+
+    def keys(self):
+        return self.index
+
+    def items(self):
+        return zip(self.index, self.values, strict=True)
+
+
+@pytest.mark.parametrize(
+    "names",
+    [Series("abc", [0, 1, 2]), Series("abc", [7, 0, 40]), Series("cab", [2, 0, 1], "label"),
+     Series([2, 0, 1], "cab"), enum.Enum("Species", {"c": 2, "a": 0, "b": 1})],
+)  # fmt: skip
+def test_names_follow_their_labels(names):
+    result = {"train": Clips("xyz"), "test": Clips("xyz"), "class_names": names}
+    assert _parse_result(result)[1] == list("abc")
+
+
+def test_series_whose_index_may_be_labels_or_rows_is_refused():
+    result = {"train": Clips("xyz"), "test": Clips("xyz"), "class_names": Series("cab", [2, 0, 1])}
+    with pytest.raises(InputError, match="order of labels is unknown"):
+        _parse_result(result)

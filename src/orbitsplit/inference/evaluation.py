@@ -100,7 +100,7 @@ def read_run_split(
 
         def convert_split() -> tuple[StoredSplit, tuple[str, ...] | None, ClipOrigin | None]:
             with (
-                use_reader_rules(ReaderRules(learning_format=run.learning_format)),
+                use_reader_rules(ReaderRules(is_strict=False, learning_format=run.learning_format)),
                 convert_datasets(code.scenario.data, None, [split]) as directory,
             ):
                 return read_split(directory, split, is_strict=False)

@@ -1,5 +1,6 @@
 """Compares the `classes` of a factory's data sets, also within the data sets that wrap them."""
 
+import enum
 import sys
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any, NamedTuple
@@ -44,15 +45,58 @@ def find_class_names(datasets: Mapping[str, Any], given_names: Any) -> list[str]
                 "renumbers another's labels needs its own `classes`"
             )
     if given_names is None:
+        for each in (each for each in lists if each.is_certain):
+            _check_mappings(each)
         given_names = next((each.dataset.classes for each in lists if each.is_certain), None)
     if given_names is None:
         return None
     if (names := _order_names(given_names)) is None:
         raise InputError(
-            f"the class names are a {type(given_names).__name__} that does not number them from 0; "
-            "return `class_names` as a list in the order of the labels"
+            f"the class names are a {type(given_names).__name__} whose order of labels is unknown; "
+            "return `class_names` as a list in the order of the labels, or as a dictionary by label"
         )
     return list(map(str, names))
+
+
+def _check_mappings(classes: _ClassList) -> None:
+    """Raise InputError if an attribute such as `class_to_idx` gives the names another order.
+
+    Either may be outdated, as after a `target_transform`, so neither can be preferred.
+    """
+    rules, dataset = get_reader_rules(), classes.dataset
+    if not rules.is_strict or rules.learning_format < _WRAPPER_FORMAT:
+        return
+    names = list(map(str, classes.names))
+    attributes = {"class_to_idx": getattr(dataset, "class_to_idx", None)}
+    for key, value in (attributes | getattr(dataset, "__dict__", {})).items():
+        if isinstance(value, Mapping) and len(value) == len(names):
+            mapped_names = list(map(str, _order_by_label(value) or ()))
+            if mapped_names != names and sorted(mapped_names) == sorted(names):
+                raise InputError(
+                    f"{classes.owner}.classes and {classes.owner}.{key} give the labels different "
+                    "names; return the one that the labels follow as `class_names`"
+                )
+
+
+def _order_by_label(mapping: Mapping[Any, Any]) -> list[Any] | None:
+    """Return the names in `mapping`, if its values or its keys are the labels from 0."""
+    labels = list(map(str, range(len(mapping))))
+    for indices, values in ((mapping.values(), mapping), (mapping, mapping.values())):
+        if all(isinstance(index, str | int | np.integer) for index in indices):
+            name_by_label = dict(zip(map(str, indices), values, strict=True))
+            if name_by_label.keys() == set(labels):
+                return [name_by_label[label] for label in labels]
+    return None
+
+
+def _order_series(series: Any) -> list[Any] | None:
+    """An index without a name may hold labels, or the row numbers from before `sort_values`."""
+    values, names = list(series), _order_by_label(dict(series.items()))
+    if names is None or names == values:
+        return values
+    index = series.keys()
+    is_explicit = getattr(index, "name", None) or all(isinstance(key, str) for key in index)
+    return names if is_explicit else None
 
 
 def _order_names(names: Iterable[Any]) -> list[Any] | None:
@@ -61,12 +105,15 @@ def _order_names(names: Iterable[Any]) -> list[Any] | None:
         return list(names)
     if isinstance(names, set | frozenset):
         return None
+    if isinstance(names, enum.EnumMeta):
+        members: Mapping[str, enum.Enum] = names.__members__
+        names = {name: member.value for name, member in members.items()}
+    if not isinstance(names, Mapping) and hasattr(names, "items") and hasattr(names, "keys"):
+        ordered = _order_series(names)
+        return None if ordered is None else _order_names(ordered)
     if isinstance(names, Mapping):
-        labels = list(map(str, range(len(names))))
-        for indices, values in ((names.values(), names), (names, names.values())):
-            name_by_label = dict(zip(map(str, indices), values, strict=True))
-            if name_by_label.keys() == set(labels):
-                return _order_names([name_by_label[label] for label in labels])
+        if ordered := _order_by_label(names):
+            return _order_names(ordered)
         numbers = [value for value in names.values() if isinstance(value, int | np.integer)]
         if numbers != sorted(numbers):  # They may be indices from 1, or counts of clips.
             return None
