@@ -198,13 +198,22 @@ def test_invalid_cut_is_refused(create_learner, name, cut, message):
         ("torch.rand(()) * self.classify(self.first(x))", "the result of rand .* crosses"),
         ("float(x.mean()) + self.classify(self.first(x))", "a value that .* crosses"),
         ("(1 + bool(x.max() > 100)) * self.classify(self.first(x))", "a value that .* crosses"),
-        ("(self.classify(self.first(x)),) * 2", "must return one float32 tensor"),
+        ("[self.classify(self.first(x))] * 2", "must return one float32 tensor"),
         ("self.classify(self.first(x[0])[None].expand(len(x), -1, -1, -1))", "along the first"),
     ],
 )
 def test_other_value_that_crosses_is_refused(create_learner, code, message):
     with pytest.raises(InputError, match=message):
         create_learner(describe_model("Scripted", "first", code=code))
+
+
+def test_first_item_of_a_tuple_is_the_logits_whatever_the_others_shapes(create_learner):
+    logits = []
+    for code in ("self.classify(self.first(x))", "(y := self.classify(self.first(x)), -y)"):
+        learner = create_learner(describe_model("Scripted", "first", code=code))
+        tensors, clips = learner.parse_initial_tensors(), learner.dataset.test_images[:4]
+        logits.append(learner.compute_logits(tensors, clips).tolist())
+    assert logits[0] == logits[1]
 
 
 @pytest.mark.parametrize(

@@ -58,7 +58,10 @@ def replace_activations(output: Any, replace: Callable[[torch.Tensor], torch.Ten
 
 
 def get_logits(output: Any) -> Any:
-    """Return the field or key `logits`, or a tuple's first tensor if no other has its shape."""
+    """Return the field or key `logits`, or a tuple's first tensor.
+
+    A list's first tensor counts only if no other has its shape: it may hold one for each stage.
+    """
     if isinstance(output, torch.Tensor):
         return output
     if isinstance(output, Mapping):
@@ -66,7 +69,8 @@ def get_logits(output: Any) -> Any:
     if hasattr(output, "logits") or not isinstance(output, tuple | list):
         return getattr(output, "logits", output)
     shapes = [getattr(item, "shape", None) for item in output]
-    return output[0] if shapes and shapes[0] and shapes[0] not in shapes[1:] else output
+    is_distinct = isinstance(output, tuple) or not shapes or shapes[0] not in shapes[1:]
+    return output[0] if shapes and shapes[0] and is_distinct else output
 
 
 def describe_module(name: str, module: nn.Module) -> str:
