@@ -88,7 +88,8 @@ def test_tle_and_omm_train_the_same_model(run_tiny, shared_directory):
 
 def test_contacts_follow_moving_relays(run_tiny, reference_run, tmp_path):
     (tmp_path / "trajectory.csv").write_text(
-        "time_s,relay,latitude_deg,longitude_deg\n0,3,-25,-60\n300,3,-89,-60\n"
+        "time_s,relay,latitude_deg,longitude_deg\n"
+        "0,3,-25,-60\n1,3,-25,-60\n300,3,-89,-60\n301,3,-89,-60\n"
     )
     run = run_tiny(
         "run",

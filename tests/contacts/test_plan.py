@@ -104,7 +104,8 @@ def test_crosslinks_match_a_one_second_sampling(build_world, range_km):
 
 def test_contacts_follow_a_trajectory(build_world, tmp_path):
     path = tmp_path / "trajectory.csv"
-    path.write_text("time_s,relay,latitude_deg,longitude_deg\n4000,0,47,11\n7000,0,89,11\n")
+    rows = "0,0,47,11\n4000,0,47,11\n7000,0,89,11\n7001,0,89,11\n"
+    path.write_text(f"time_s,relay,latitude_deg,longitude_deg\n{rows}")
     plan = build_world({"fleet.trajectory_path": str(path)})[2]
     contacts = list_contacts(plan, 40_000)
     assert max(c.start_us for c in contacts if c.source == 30) < 7000 * SECOND_US

@@ -26,12 +26,6 @@ def test_waypoints_without_a_fix_do_not_move_the_relay(tmp_path, caplog, missing
     assert f"{len(missing_indices)} waypoints" in caplog.text
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it may be a relocation")
-def test_wrong_first_waypoint_of_a_short_track_is_refused(tmp_path):
-    with pytest.raises(InputError, match="jump away"):
-        build_motion(tmp_path, ["0,0,-35,20", "60,0,35,20", "120,0,35,20"])
-
-
 def test_waypoint_without_a_fix_can_land_the_relay(tmp_path):
     motion = build_motion(tmp_path, ["0,0,35,20,0", "60,0,0,0,1", "120,0,35,20,0"], ",landed")
     flights = np.stack(motion.list_flights(0, 200), axis=1).tolist()
@@ -47,6 +41,10 @@ def test_waypoint_without_a_fix_can_land_the_relay(tmp_path):
         (["0,0,35,20", "60,0,35,0", "70,0,35,0", "120,0,35,20"], "line 3: .* line 5 jumps back"),
         (["0,0,35,20", "30,0,0,0", "60,0,-35,20", "120,0,35,20"], "line 4: .* line 5 jumps back"),
         (["0,0,-35,20", "60,0,35,20", "120,0,35,20", "180,0,35,20"], "line 2: .* jump away"),
+        (["0,0,-35,20", "60,0,35,20", "120,0,35,20"], "line 2: .* jump away"),
+        (["0,0,35,20", "1,0,35,20", "2,0,35,-20"], "line 4: .* jump away"),
+        (["0,0,-35,20", "60,0,35,20", "3600,0,35,20"], "line 3: .* jump away from line 2"),
+        (["0,0,35,20", "3600,0,20,35"], "line 3: .* jump away from line 2, at 6.. m/s"),
         (["0,0,35,20", "1,0,35,20", "2,0,35,20", "3,0,90,180"], "line 5: .* jump away"),
     ],
 )
@@ -62,6 +60,7 @@ def test_doubtful_waypoint_is_refused(tmp_path, rows, expected):
     [
         (["0,0,0.1,0", "600,0,0,0", "1200,0,0.1,0"], 0),
         (["599,0,35,20", "600,0,50,20"], 50),
+        (["0,0,35,20", "599,0,35,20", "600,0,50,20"], 50),
         (["0,0,35,20", "300,0,35,20.1", "599,0,35,20", "600,0,50,20"], 50),
     ],
 )
@@ -89,6 +88,10 @@ def test_relay_at_the_origin_far_from_its_region_is_refused(tmp_path):
         "masl",
         "gps_elevation",
         "hgt",
+        "hMSL",
+        "HAGL",
+        "rtk_z",
+        "relalt",
     ],
 )
 @pytest.mark.parametrize(

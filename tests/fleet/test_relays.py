@@ -109,7 +109,8 @@ def test_trajectory_is_interpolated_across_the_antimeridian(tmp_path):
     relays = build_from_file(
         tmp_path,
         "fleet.trajectory_path",
-        f"{TRAJECTORY_HEADER},landed\n200,1,20,-178,1\n100,relay-1,10,178,0\n300,1,20,-178,0\n",
+        f"{TRAJECTORY_HEADER},landed\n200,1,20,-178,1\n100,relay-1,10,178,0\n300,1,20,-178,0\n"
+        "50,1,10,178,0\n",
     )
     latitude_deg, longitude_deg, _ = relays.motion.compute_coordinates(np.array([0, 175, 999.0]))
     assert latitude_deg[1].tolist() == [10, 17.5, 20]

@@ -12,6 +12,7 @@ from orbitsplit.tables.reader_rules import get_reader_rules
 
 MAX_SPEED_KM_S = 0.34  # No balloon or drone is supersonic.
 MIN_JUMP_KM = 50  # A smaller error hardly changes a pass.
+MAX_RELOCATION_S = 1  # in a track that is too short to show its usual interval
 NEAR_ORIGIN_KM = 1000  # Within this distance of other positions, 0, 0 is a real position.
 _logger = logging.getLogger(__name__)
 
@@ -72,9 +73,24 @@ def _check_outliers(table: Table, rows: IntArray) -> None:
             f"{duration_s:g} s earlier, and line {table.get_line(rows[legs[index + 1] + 1])} jumps "
             "back; correct or delete the rows without a valid GPS fix"
         )
-    if get_reader_rules().format_version >= 6 and len(rows) >= 4:
+    if get_reader_rules().format_version < 6:
+        return
+    if len(rows) >= 3:
         _check_end(table, rows[:3], legs.tolist())
         _check_end(table, rows[:-4:-1], (len(rows) - 2 - legs).tolist())
+    for leg in legs if len(rows) < 4 else ():
+        _check_speed(table, rows[leg : leg + 2])
+
+
+def _check_speed(table: Table, rows: IntArray) -> None:
+    """`rows` are the ends of a jump in a short track, of which either may be the wrong one."""
+    if (duration_s := float(np.diff(table["time_s"][rows])[0])) > MAX_RELOCATION_S + 1e-6:
+        distance_km = _compute_distances_km(table, rows[:1], rows[1:])[0]
+        raise InputError(
+            f"{_describe_position(table, rows[1])} is a jump away from line "
+            f"{table.get_line(rows[0])}, at {1000 * distance_km / duration_s:,.0f} m/s; correct the "
+            f"wrong row, or relocate the relay with two waypoints {MAX_RELOCATION_S} s apart"
+        )
 
 
 def _check_end(table: Table, rows: IntArray, jump_legs: list[int]) -> None:
