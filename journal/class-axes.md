@@ -27,8 +27,8 @@ Its file has no class names.
 |---|---|
 | Names in the file's metadata | The only complete fix. The file is what the links carry and what the digest covers, so it would change every job's transfer sizes and digests, and it does nothing for stored runs. Not built. |
 | An extended attribute, or an index of digests in the user's cache | `cp` and `scp` drop the first. With the second, one scenario gives other results on another machine. |
-| Refuse each file without an origin | That refuses all foreign weights. |
-| Evaluate the file | Chosen. It is refused if an output has an F1 score of 0.7 for another class, and at most 0.2 for its own, on up to 12 test clips of each of the first 64 classes. |
+| Refuse each file without class names | Chosen in the end. Foreign weights then need one line: their classes, a new output layer, or `match_initial_weights = false`. The built-in data set has one order, so it is exempt. |
+| Evaluate the file | Built first, and removed, because it missed weak, frozen and local output layers. It is refused if an output has an F1 score of 0.7 for another class, and at most 0.2 for its own, on up to 12 test clips of each of the first 64 classes. |
 
 Only predictions with a probability above 0.7 count, because an untrained head can separate distinct classes by chance. A job with `model.initial_weights_exclude` is not tested. So barely trained weights, and weights from another domain, are still loaded by index.
 

@@ -8,4 +8,4 @@ Found by an independent test of fine-tuning.
 
 **Fix.** See [class axes](../class-axes.md).
 
-**Test.** `test_outputs_of_a_users_model_follow_the_names`, `test_every_per_class_tensor_follows_other_classes` and `test_file_whose_outputs_detect_other_classes_is_refused` in `tests/learning/test_initial_weights.py`.
+**Test.** `test_outputs_of_a_users_model_follow_the_names`, `test_every_per_class_tensor_follows_other_classes` and `test_copied_version_needs_its_class_names` in `tests/learning/test_initial_weights.py`.

@@ -16,4 +16,4 @@ The head must separate the classes better than shuffles of its own values do. [C
 
 ## Test
 
-`test_new_head_on_pretrained_features_is_accepted` in `tests/learning/test_initial_weights.py`.
+A refusal of every file without class names has since replaced that check: `test_copied_version_needs_its_class_names` in `tests/learning/test_initial_weights.py`.

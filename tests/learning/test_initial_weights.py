@@ -13,6 +13,7 @@ from benchmarks.campaigns.harness import TINY_SCENARIO_PATH
 from orbitsplit import InputError, load_scenario, run_job, run_sweep
 from orbitsplit.data.array_files import ORIGIN_ARRAY
 from orbitsplit.data.clip_settings import ClipOrigin, ClipSettings
+from orbitsplit.records.checksums import replace_record
 from orbitsplit.records.run import Run, list_job_directories
 from orbitsplit.simulation.world import build_world
 
@@ -282,45 +283,6 @@ def test_job_and_sweep_continue_after_the_file_has_left_its_run(source, tmp_path
     assert [each.settings["model"]["initial_origin"] for each in runs] == [origin] * 3
 
 
-@pytest.mark.parametrize(
-    ("order", "overrides", "is_refused"),
-    [
-        ([0, 1, 2, 3, 4], {}, False),
-        ([1, 2, 3, 4, 0], {}, True),
-        ([0, 1, 2, 4, 3], {}, True),
-        ([1, 2, 3, 4, 0], {"model.initial_weights_exclude": ["1.bias"]}, False),
-        ([1, 2, 3, 4, 0], {"model.match_initial_weights": False}, False),
-        ([1, 2, 3, 4, 0], {"runtime.reader_format": 5}, True),  # a job added to an earlier sweep
-        ([1, 2, 3, 4, 0], {"runtime.learning_format": 5}, False),
-    ],
-)
-def test_file_whose_outputs_detect_other_classes_is_refused(
-    create_learner, write_model, tmp_path, order, overrides, is_refused
-):
-    settings = {"model.factory": write_model("Sequential(Flatten(), Linear(240, 5))")}
-    dataset = create_learner(settings).dataset
-    means = [dataset.train_images[dataset.train_labels == label].mean(0) for label in order]
-    tensors = {"1.weight": np.reshape(means, (5, 240)), "1.bias": np.zeros(5, np.float32)}
-    safetensors.numpy.save_file(tensors, path := tmp_path / "copy.safetensors")
-    settings |= overrides | {"model.initial_weights_path": str(path)}
-    message = "detects the test clips"
-    with pytest.raises(InputError, match=message) if is_refused else contextlib.nullcontext():
-        create_learner(settings)
-
-
-def test_new_head_on_pretrained_features_is_accepted(create_learner, write_model, tmp_path):
-    layers = "Flatten(), Linear(240, 30), ReLU(), Linear(30, 5)"
-    settings = {"model.factory": write_model(f"Sequential({layers})")}
-    dataset = create_learner(settings).dataset
-    means = [dataset.train_images[dataset.train_labels == label].mean(0) for label in range(5)]
-    detectors = np.tile(np.linalg.pinv(np.reshape(means, (5, 240))).T, (6, 1))
-    tensors = {"1.weight": detectors.copy("C"), "1.bias": np.full(30, -0.2), "3.bias": np.zeros(5)}
-    for seed in range(20):
-        tensors["3.weight"] = np.random.default_rng(seed).normal(0, 10, (5, 30))
-        safetensors.numpy.save_file(tensors, path := tmp_path / f"{seed}.safetensors")
-        create_learner(settings | {"model.initial_weights_path": str(path)})
-
-
 def load_reversed_classes(create_world, tmp_path, head, model_class="Sequential"):
     """Return the job's initial tensors, and the file's."""
     code = MODEL.format(head=f"{POOLING}, {head}")
@@ -376,7 +338,35 @@ def test_training_head_with_two_entries_for_each_class_is_refused(create_world, 
         load_reversed_classes(create_world, tmp_path, f"Unused({inner}), Linear(4, count)")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the file has no class names")
-def test_outputs_of_a_copied_version_follow_the_class_names(create_world, source, tmp_path):
+@pytest.mark.parametrize(
+    ("overrides", "expected"),
+    [
+        ({}, None),
+        ({"model.initial_weights_exclude": ["0"]}, None),
+        ({"runtime.reader_format": 5}, None),  # a job added to an earlier sweep
+        ({"model.initial_origin.class_names": list(SPECIES)}, [3, 2, 1, 0]),
+        ({"model.match_initial_weights": False}, [0, 1, 2, 3]),
+        ({"runtime.strict_inputs": False}, [0, 1, 2, 3]),
+        ({"runtime.learning_format": 5}, [0, 1, 2, 3]),
+    ],
+)
+def test_copied_version_needs_its_class_names(create_world, source, tmp_path, overrides, expected):
     path = shutil.copy(source.get_version_path(1), tmp_path / "copy.safetensors")
-    assert list_source_labels(create_world(SPECIES[::-1], path=path), source) == [3, 2, 1, 0]
+    if expected is None:
+        with pytest.raises(InputError, match="has no class names"):
+            create_world(SPECIES[::-1], overrides, path)
+    else:
+        assert list_source_labels(create_world(SPECIES[::-1], overrides, path), source) == expected
+
+
+def test_job_of_format_6_continues_without_class_names(source, tmp_path):
+    path = shutil.copy(source.get_version_path(1), tmp_path / "copy.safetensors")
+    overrides = write_data(tmp_path / "data.npz", SPECIES) | {
+        "model.initial_weights_path": str(path)
+    }
+    lenient = overrides | {"runtime.strict_inputs": False}
+    run = run_job(TINY_SCENARIO_PATH, tmp_path / "run", overrides=lenient, **OPTIONS)
+    replace_record(run.path, "run.json", json.dumps(run.info | {"format_version": 6}).encode())
+    overrides["stop.max_versions"] = len(run.list_manifest_paths()) + 1
+    run = run_job(TINY_SCENARIO_PATH, run.path, overrides=overrides, resume=True, **OPTIONS)
+    assert len(run.list_manifest_paths()) > overrides["stop.max_versions"]

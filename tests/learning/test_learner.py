@@ -162,7 +162,12 @@ def test_training_starts_from_saved_weights(create_learner, train_version, tmp_p
     version, _ = train_version(create_learner())
     path = tmp_path / "weights.safetensors"
     path.write_bytes(version)
-    assert create_learner({"model.initial_weights_path": str(path)}).initial_version == version
+    assert (
+        create_learner(
+            {"model.initial_weights_path": str(path), "model.match_initial_weights": False}
+        ).initial_version
+        == version
+    )
 
 
 @pytest.mark.parametrize(
@@ -179,7 +184,9 @@ def test_invalid_saved_weights_are_refused(create_learner, tmp_path, replacement
     path = tmp_path / "weights.safetensors"
     path.write_bytes(format_tensors(tensors | replacements) if replacements else b"text")
     with pytest.raises(InputError, match=rf"model.initial_weights_path.*{message}"):
-        create_learner({"model.initial_weights_path": str(path)})
+        create_learner(
+            {"model.initial_weights_path": str(path), "model.match_initial_weights": False}
+        )
 
 
 @pytest.mark.parametrize(
@@ -295,6 +302,7 @@ def test_copy_rebuilds_a_model_whose_initial_weights_have_spectrogram_settings(
 ):
     (path := tmp_path / "weights.safetensors").write_bytes(create_learner().initial_version)
     overrides = {"model.initial_weights_path": str(path), "training.optimizer": "adam"}
+    overrides["model.initial_origin.class_names"] = [f"class {label}" for label in range(5)]
     learner = create_learner(overrides | {"model.initial_origin.spectrogram": {"duration_s": 1}})
     copy = pickle.loads(pickle.dumps(learner))
     copy.attach_inputs(learner.dataset, learner.partition)

@@ -308,7 +308,10 @@ def test_cache_of_constants_has_the_initial_weights(create_layer_learner, tmp_pa
     tensors = parse_tensors(create_layer_learner(layer).initial_version)
     version = format_tensors(tensors | {"1.0.scale": np.full(1, -3, np.float32)})
     (path := tmp_path / "weights.safetensors").write_bytes(version)
-    learner = create_layer_learner(layer, overrides={"model.initial_weights_path": str(path)})
+    learner = create_layer_learner(
+        layer,
+        overrides={"model.initial_weights_path": str(path), "model.match_initial_weights": False},
+    )
     assert learner.evaluate(version).loss == pytest.approx(compute_loss(learner, version), 1e-5)
 
 

@@ -39,7 +39,7 @@ def test_buffer_that_the_first_clips_resize_is_refused_by_name(create_layer_lear
 def test_initial_weights_are_not_taken_for_an_older_format(create_layer_learner, tmp_path):
     tensors = parse_tensors(create_layer_learner("MinMaxObserver(eps=0.5)").initial_version)
     safetensors.numpy.save_file(tensors, path := tmp_path / "initial.safetensors")
-    overrides = {"model.initial_weights_path": str(path)}
+    overrides = {"model.initial_weights_path": str(path), "model.match_initial_weights": False}
     learner = create_layer_learner("MinMaxObserver(eps=0.5)", overrides)
     assert parse_tensors(learner.initial_version)["1.eps"] == 0.5
 

@@ -414,7 +414,9 @@ def test_initial_weights_of_another_precision_are_converted(create_learner, tmp_
     state = {name: value.to(dtype) for name, value in state.items()}
     path = tmp_path / "weights.safetensors"
     safetensors.torch.save_file(state, path)
-    learner = create_learner({"model.initial_weights_path": str(path)})
+    learner = create_learner(
+        {"model.initial_weights_path": str(path), "model.match_initial_weights": False}
+    )
     for name, value in parse_tensors(learner.initial_version).items():
         np.testing.assert_array_equal(value, state[name].float().numpy(), strict=True)
 
@@ -423,7 +425,9 @@ def test_8_bit_initial_weights_are_refused(create_learner, tmp_path):
     path = tmp_path / "weights.safetensors"
     safetensors.torch.save_file({"0.0.bias": torch.ones(4).to(torch.float8_e4m3fn)}, path)
     with pytest.raises(InputError, match=r"'0\.0\.bias' has type F8_E4M3, expected one of F64"):
-        create_learner({"model.initial_weights_path": str(path)})
+        create_learner(
+            {"model.initial_weights_path": str(path), "model.match_initial_weights": False}
+        )
 
 
 def test_a_frozen_parameter_that_changes_at_a_later_step_ends_the_job(
@@ -473,7 +477,7 @@ def test_tied_weights_load_from_a_file_of_save_model(create_user_learner, tmp_pa
     layers, path = SUPPORTED_LAYERS["tied"], tmp_path / "weights.safetensors"
     model = load_factory(create_user_learner(layers, 1).scenario.model.factory)((2, 12, 10), 5)
     safetensors.torch.save_model(model, path)
-    settings = {"model.initial_weights_path": str(path)}
+    settings = {"model.initial_weights_path": str(path), "model.match_initial_weights": False}
     assert_same_state(create_user_learner(layers, 1, settings).initial_version, model.state_dict())
     state = {name: torch.rand_like(value) for name, value in model.state_dict().items()}
     safetensors.torch.save_file(state, path)

@@ -36,11 +36,14 @@ _CHUNK_VALUE_COUNT = 2**18
 Floats = NDArray[np.float32]
 
 
+def name_species(class_count: int) -> list[str]:
+    return [f"species {label}" for label in range(class_count)]
+
+
 def generate_calls(settings: SyntheticCalls) -> dict[str, NDArray[Any]]:
     """Return the arrays of a data set, named as in an `.npz` file. Classes are interleaved."""
     species = _draw_species(settings)
-    names = [f"species {label}" for label in range(settings.class_count)]
-    arrays: dict[str, NDArray[Any]] = {"class_names": np.array(names)}
+    arrays: dict[str, NDArray[Any]] = {"class_names": np.array(name_species(settings.class_count))}
     height, width = settings.image_shape
     chunk_size = max(_CHUNK_VALUE_COUNT // (height * width), 1)
     for split, clips_per_class in (

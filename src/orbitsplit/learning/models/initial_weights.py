@@ -9,6 +9,7 @@ import safetensors
 
 from orbitsplit.data.clip_array import Images
 from orbitsplit.data.origin_check import check_trained_classes
+from orbitsplit.data.synthetic import name_species
 from orbitsplit.errors import InputError
 from orbitsplit.learning.layout import STORED_TYPES, Array, Tensors
 from orbitsplit.learning.models.name_patterns import select_names
@@ -17,6 +18,7 @@ from orbitsplit.learning.models.stages import SplitModel
 from orbitsplit.records.layout import omit_broadcast
 from orbitsplit.scenario.sections.learning import Model
 from orbitsplit.tables.names import normalize_name
+from orbitsplit.tables.reader_rules import get_reader_rules
 
 _MAX_LISTED_NAME_COUNT = 8
 _HINT = "to keep a submodule's own initial values, list it in model.initial_weights_exclude"
@@ -58,7 +60,36 @@ def load_initial_tensors(
     for prefix in model.batch_norm_momenta:  # As in PyTorch, an old file may lack the counter.
         if (name := f"{prefix}.num_batches_tracked") in own_tensors:
             tensors.setdefault(name, own_tensors[name])
-    return _convert_tensors(source, tensors, own_tensors)
+    tensors = _convert_tensors(source, tensors, own_tensors)
+    if (
+        trained_names is None
+        and _needs_trained_names(settings, class_names)
+        and not (
+            excluded
+            and find_class_axes(
+                model, tensors, len(class_names), images, list_shapes
+            ).has_new_output_layer(excluded)
+        )
+    ):
+        raise InputError(
+            f"{source} has no class names, so its outputs may be in another order than the data "
+            "set's classes. Name the file in its run's versions/, or list each output's class in "
+            "model.initial_origin.class_names, which is [] for a new output layer. "
+            "model.match_initial_weights = false takes the outputs by index, as "
+            "runtime.strict_inputs = false does for a job that has already begun"
+        )
+    return tensors
+
+
+def _needs_trained_names(settings: Model, class_names: Sequence[str]) -> bool:
+    """The built-in data set has one order of classes, and a stored job has begun with its weights."""
+    rules = get_reader_rules()
+    return (
+        settings.match_initial_weights
+        and rules.is_strict
+        and rules.learning_format >= 6
+        and list(class_names) != name_species(len(class_names))
+    )
 
 
 def _decode_entry(source: str, name: str, entry: dict[str, Any]) -> Array:

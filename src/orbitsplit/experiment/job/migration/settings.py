@@ -33,6 +33,15 @@ from orbitsplit.scenario.exclusions import reset_ignored_keys
 from orbitsplit.scenario.keys import Key, SettingError, is_arguments_name
 from orbitsplit.scenario.schema import convert_to_toml
 
+# Format 7 refuses some of these inputs that format 6 accepted, and a stored job cannot correct them.
+_STRICTER_INPUT_KEYS = (
+    ("data", "factory"),
+    ("fleet", "relays_path"),
+    ("fleet", "trajectory_path"),
+    ("ground", "stations_path"),
+    ("model", "initial_weights_path"),
+)
+
 
 def migrate_settings(directory: Path) -> None:
     """Save what only an earlier format's `scenario.toml` tells, before that file is replaced.
@@ -77,6 +86,10 @@ def read_kept_defaults(directory: Path) -> Settings:
         defaults.pop(READER_FORMAT_KEY, None)
         if reader_format < LAST_RULE_FORMAT:
             defaults[READER_FORMAT_KEY] = reader_format
+        if run.initial_format_version == LAST_RULE_FORMAT and any(
+            run.settings.get(name, {}).get(key) for name, key in _STRICTER_INPUT_KEYS
+        ):
+            defaults["runtime", "strict_inputs"] = False
     return defaults
 
 
