@@ -10,7 +10,7 @@ from orbitsplit.units import SECOND_US
 
 def create_sensors(overrides):
     scenario = load_scenario(None, overrides)
-    return build_sensors(scenario, build_relays(scenario), derived_step_s=4)
+    return build_sensors(scenario, build_relays(scenario), [scenario.training.sensor_step_s or 4])
 
 
 def create_sensors_from_file(tmp_path, text):

@@ -25,7 +25,7 @@ def create_supply(latitude_deg, longitude_deg, date, battery_wh, **energy):
     overrides = {"energy": {"deplete_batteries": True, **energy}}
     scenario = load_scenario(None, overrides | {"constellation.start_utc": f"{date}T00:00:00Z"})
     site, homes = np.array([[latitude_deg], [longitude_deg]], float), np.zeros(len(battery_wh), int)
-    return PowerSupply(scenario, *site, homes, np.array(battery_wh, float))
+    return PowerSupply(scenario, *site, homes, np.array(battery_wh, float), homes)
 
 
 @pytest.mark.parametrize(

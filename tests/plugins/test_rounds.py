@@ -107,13 +107,8 @@ def test_activation_codec_sees_the_channels_on_the_second_axis(build_with):
 def test_extra_bytes_are_charged(load_tiny, hostile_settings):
     slow = {"links.sensor_kbit_s": 2}
     plain, world = build_world(load_tiny(slow)), build_world(load_tiny(hostile_settings | slow))
-    tag = steps.StepTag(0, 0, 0, 0)
-    messages = [steps.Invitation({}, tag, b"", 0, 0), steps.Activations({}, tag)]
-    messages += [steps.Gradient({}, tag), steps.FrontWeights({}, tag)]
-    differences = [
-        steps.measure_step_message(message, world) - steps.measure_step_message(message, plain)
-        for message in messages
-    ]
+    sizes, plain_sizes = (steps.measure_round_messages(item, 0)[0] for item in (world, plain))
+    differences = [size - plain_size for size, plain_size in zip(sizes, plain_sizes, strict=True)]
     # The front has 40 parameters, and a batch has 4 clips of 4 classes with 144 activations each.
     assert differences == [4 * (40 + 2), -2 * 4 * 144 + 4 * (4 * 4 - 2), -2 * 4 * 144, 0]
     assert world.timing.training_us < plain.timing.training_us

@@ -15,7 +15,7 @@ from functools import partial
 from pathlib import Path
 
 from tests.seeded.promises import ViolationError
-from tests.seeded.scenarios import FIRST_GROUND_SEED, PROFILE_SHARES, get_profile
+from tests.seeded.scenarios import FIRST_GROUND_SEED, PROFILE_SHARES, TYPE_SEED_OFFSET, get_profile
 from tests.seeded.trial import Trial
 
 # By a profile that reaches them.
@@ -89,7 +89,8 @@ def run_campaign(seeds, worker_count, compares_checkers):
             failure_count += bool(violations)
             for text in violations.values():
                 print(f"seed {seed} ({get_profile(seed)}) {text}", flush=True)
-    required = GROUND_BRANCHES if min(seeds) >= FIRST_GROUND_SEED else REQUIRED_BRANCHES
+    is_on_ground = min(seeds) % TYPE_SEED_OFFSET >= FIRST_GROUND_SEED
+    required = GROUND_BRANCHES if is_on_ground else REQUIRED_BRANCHES
     unreached = [
         name
         for profile in cpu_times_s

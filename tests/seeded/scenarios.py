@@ -51,6 +51,8 @@ SEASON_SEEDS = range(4_500_000_000, 5_000_000_000)
 TIGHT_SEEDS = range(5_000_000_000, 5_200_000_000)
 # From this offset into each FIRST_SUM_OFFSET seeds on, trials without partial sums have corrupt relays.
 FIRST_ROBUST_OFFSET = 240_000_000
+# This many seeds later, a trial is repeated with sensor types (`type_scenarios.py`).
+TYPE_SEED_OFFSET = 10_000_000_000
 GROUND_TIME_FACTOR = 3  # A carried cycle takes several pass windows.
 FAULT_WINDOW_COUNT = 12  # faults begin within this many pass windows
 RECOVERY_WINDOW_COUNT = 80  # the contact plan continues for this many more
@@ -101,6 +103,7 @@ class TrialSpecification:
 
 
 def get_profile(seed):
+    seed %= TYPE_SEED_OFFSET
     return "scheduled" if seed in TIGHT_SEEDS else PROFILE_CYCLE[seed % len(PROFILE_CYCLE)]
 
 

@@ -16,8 +16,9 @@ from tests.seeded.agreement import find_disagreements
 from tests.seeded.fakes import CrashingBackend, MemoryFiles
 from tests.seeded.promises import ViolationError, require, select_rows
 from tests.seeded.run_directory import write_run_directory
-from tests.seeded.scenarios import KILL_PROFILES, TIGHT_SEEDS, draw_specification
+from tests.seeded.scenarios import KILL_PROFILES, TIGHT_SEEDS, TYPE_SEED_OFFSET, draw_specification
 from tests.seeded.tight_scenarios import draw_tight_specification
+from tests.seeded.type_scenarios import add_sensor_types
 
 from orbitsplit.backends.recovery import read_versions
 from orbitsplit.errors import JobError
@@ -38,10 +39,15 @@ MAX_DUPLICATION_FACTOR = 2
 
 class Trial:
     def __init__(self, seed, draw=None):
+        has_types, seed = divmod(seed, TYPE_SEED_OFFSET)
         draw = draw or (draw_tight_specification if seed in TIGHT_SEEDS else draw_specification)
         self._generator = generator = random.Random(seed)
         self._directory = tempfile.TemporaryDirectory(prefix="trial-")
-        self.specification = specification = draw(generator, seed, Path(self._directory.name))
+        specification = draw(generator, seed, Path(self._directory.name))
+        if has_types:
+            scenario = add_sensor_types(random.Random(f"types {seed}"), specification.scenario)
+            specification = dataclasses.replace(specification, scenario=scenario)
+        self.specification = specification
         self.profile = specification.profile
         self.world = build_world(specification.scenario)
         self._core_nodes = self.world.node_table.core_nodes

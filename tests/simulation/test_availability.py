@@ -67,7 +67,7 @@ def compute_expected_trainings_us(world, commands, depleted_us):
         for factor in set(factors) - {0}:
             traits = factor * world.sensors.kbit_s[sensor], world.sensors.step_us.item(sensor)
             durations_us = compute_step_durations(
-                world.scenario, world.learner, *traits
+                world.scenario, world.learner, 0, *traits
             ).list_durations(world.scenario.training.steps_per_round)
             required_count = durations_us[0] // SLOT_US
             for slot in range(SLOT_COUNT - required_count):

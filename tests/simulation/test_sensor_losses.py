@@ -24,7 +24,7 @@ def world(tmp_path_factory):
 def test_losses_of_each_frame_are_geometric(world, loss_fraction):
     losses, size = (
         RoundLosses(world, loss_fraction, TAG),
-        measure_round_messages(TAG, world).gradient,
+        measure_round_messages(world, 0)[0].gradient,
     )
     offsets = range(0, size, SENSOR_FRAME_BYTE_COUNT)
     lost_counts, repeated_counts = Counter(), Counter()

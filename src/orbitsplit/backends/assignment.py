@@ -80,7 +80,7 @@ def write_assignment(path: Path, assignment: Assignment, includes_learner: bool)
         "learner_attributes": {
             name: value
             for name, value in vars(world.learner).items()
-            if isinstance(value, numbers.Number | VersionFormat)
+            if isinstance(value, numbers.Number | VersionFormat) or name == "sensor_costs"
         },
     }
     with path.open("xb") as stream:

@@ -13,6 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from orbitsplit.fleet.geodesy import FloatArray
+from orbitsplit.fleet.sensor_types import TypeIndices
 from orbitsplit.fleet.solar import compute_irradiance_w_m2
 from orbitsplit.scenario import Scenario
 from orbitsplit.units import NEVER_US, SECOND_US, WATT_HOUR_J
@@ -22,26 +23,30 @@ CHARGE_PERIOD_US = CHARGE_PERIOD_S * SECOND_US
 BLOCK_PERIOD_COUNT = 288  # one day
 FORECAST_PERIOD_COUNT = 366 * BLOCK_PERIOD_COUNT  # A panel that fails for a year always will.
 WATT_HOUR_NJ = WATT_HOUR_J * 1e9
+_Site = tuple[float, float, float]  # a latitude, a longitude and the mW of a panel there
 
 
 class _Flows(NamedTuple):
     idle_mw: float
-    solar_mw: float
     start_unix_s: float
 
     def compute_gains_nj(
-        self, latitude_deg: FloatArray | float, longitude_deg: FloatArray | float, block: int
+        self,
+        block: int,
+        latitude_deg: FloatArray | float,
+        longitude_deg: FloatArray | float,
+        solar_mw: FloatArray | float,
     ) -> FloatArray:
         """Return the net gain in each period of `block`, from the sunlight at its middle."""
         periods = block * BLOCK_PERIOD_COUNT + np.arange(BLOCK_PERIOD_COUNT)
         times_s = self.start_unix_s + (periods + 0.5) * CHARGE_PERIOD_S
         irradiance = compute_irradiance_w_m2(latitude_deg, longitude_deg, times_s)
-        return (self.solar_mw * irradiance / 1000 - self.idle_mw) * (CHARGE_PERIOD_S * 1e6)
+        return (solar_mw * irradiance / 1000 - self.idle_mw) * (CHARGE_PERIOD_S * 1e6)
 
 
 @functools.lru_cache(maxsize=8192)
-def _list_site_gains_nj(flows: _Flows, site: tuple[float, float], block: int) -> Sequence[float]:
-    return array("d", flows.compute_gains_nj(*site, block).tobytes())
+def _list_site_gains_nj(flows: _Flows, site: _Site, block: int) -> Sequence[float]:
+    return array("d", flows.compute_gains_nj(block, *site).tobytes())
 
 
 class PowerSupply:
@@ -54,22 +59,27 @@ class PowerSupply:
         longitude_deg: FloatArray,
         home_relay: NDArray[np.int64],
         battery_wh: FloatArray | None,
+        type_index: TypeIndices,
     ) -> None:
         """The coordinates are by relay. `battery_wh` is by sensor, and NaN for the scenario's value."""
         energy = scenario.energy
         own_wh = np.full(len(home_relay), np.nan) if battery_wh is None else battery_wh
         self.capacities_nj = np.where(np.isnan(own_wh), energy.battery_wh, own_wh) * WATT_HOUR_NJ
-        self.has_flows = energy.has_flows()
-        self.has_panels = self.has_flows and bool(energy.solar_mw)
+        self.has_flows = scenario.has_energy_flows()
+        powers_mw, power_indices = np.unique(scenario.list_solar_mw(), return_inverse=True)
+        self.has_panel: NDArray[np.bool_] = (powers_mw > 0)[power_indices][type_index]  # by sensor
+        self.has_panels = bool(self.has_panel.any())
         start_unix_s = scenario.constellation.get_start_utc().timestamp()
-        self._flows = _Flows(energy.idle_mw or 0, energy.solar_mw or 0, start_unix_s)
-        self._coordinates = latitude_deg[:, None], longitude_deg[:, None]
-        self._sites = list(zip(latitude_deg.tolist(), longitude_deg.tolist(), strict=True))
-        self._home_relay = home_relay
+        self._flows = _Flows(energy.idle_mw or 0, start_unix_s)
+        positions = list(zip(latitude_deg.tolist(), longitude_deg.tolist(), strict=True))
+        self._sites: list[_Site] = [(*item, mw) for mw in powers_mw.tolist() for item in positions]
+        self._site_columns = tuple(np.array(self._sites, np.float64).T[:, :, None])
+        site_offsets = len(positions) * power_indices[type_index]
+        self._site_indices: NDArray[np.int64] = home_relay + site_offsets  # by sensor
         self._block = (
             -1,
             np.zeros(0),
-        )  # the last that was used, with its gains by relay and period
+        )  # the last that was used, with its gains by site and period
 
     def get_period(self, time_us: int) -> int:
         """Return how many periods have been settled by `time_us`. Without flows, none ever is."""
@@ -93,14 +103,14 @@ class PowerSupply:
         """Like `settle_deficit_nj`, for all sensors and one period."""
         block, index = divmod(period, BLOCK_PERIOD_COUNT)
         if block != self._block[0]:
-            self._block = (block, self._flows.compute_gains_nj(*self._coordinates, block))
-        gains_nj = self._block[1][:, index][self._home_relay]
+            self._block = (block, self._flows.compute_gains_nj(block, *self._site_columns))
+        gains_nj = self._block[1][:, index][self._site_indices]
         return np.clip(deficits_nj - gains_nj, 0, np.maximum(deficits_nj, self.capacities_nj))
 
     def sum_daily_gains_nj(self, day: int) -> FloatArray:
-        """Return by relay the net gain of a battery that is never full or empty."""
-        gains_nj: FloatArray = self._flows.compute_gains_nj(*self._coordinates, day).sum(axis=1)
-        return gains_nj
+        """Return by sensor the net gain of a battery that is never full or empty."""
+        gains_nj: FloatArray = self._flows.compute_gains_nj(day, *self._site_columns).sum(axis=1)
+        return gains_nj[self._site_indices]
 
     def find_next_gain_us(self, sensors: Sequence[int], time_us: int, min_nj: float) -> int:
         """Return when one of `sensors` can have gained over `min_nj`, or a day later at most."""
@@ -124,8 +134,8 @@ class PowerSupply:
         period: int,
     ) -> int:
         """Return when the first of `sensors`, which all lack it, has `required_nj`, or NEVER_US."""
-        fits = required_nj <= self.capacities_nj[sensors]
-        if not (self.has_panels and fits.any()):
+        fits = (required_nj <= self.capacities_nj[sensors]) & self.has_panel[sensors]
+        if not fits.any():
             return NEVER_US
         charges_nj = self.capacities_nj[sensors] - deficits_nj
         periods = range(period, period + FORECAST_PERIOD_COUNT)
@@ -144,12 +154,12 @@ class PowerSupply:
         limits_nj = np.full((2, len(self._sites)), np.inf)
         gains = (required_nj - charges_nj, required_nj - np.minimum(charges_nj, 0))
         for row, values in zip(limits_nj, gains, strict=True):
-            np.minimum.at(row, self._home_relay[sensors], values)
+            np.minimum.at(row, self._site_indices[sensors], values)
         totals_nj = lowest_nj = np.zeros((len(self._sites), 1))
         period = periods.start
         while period < periods.stop:
             block, first = divmod(period, BLOCK_PERIOD_COUNT)
-            gains_nj = self._flows.compute_gains_nj(*self._coordinates, block)[:, first:]
+            gains_nj = self._flows.compute_gains_nj(block, *self._site_columns)[:, first:]
             totals_nj = totals_nj[:, -1:] + np.cumsum(gains_nj, axis=1)
             lowest_nj = np.minimum(lowest_nj[:, -1:], np.minimum.accumulate(totals_nj, axis=1))
             is_charged = (totals_nj > limits_nj[0, :, None]) | (
@@ -160,5 +170,5 @@ class PowerSupply:
             period += gains_nj.shape[1]
         return None
 
-    def _get_site(self, sensor: int) -> tuple[float, float]:
-        return self._sites[self._home_relay.item(sensor)]
+    def _get_site(self, sensor: int) -> _Site:
+        return self._sites[self._site_indices.item(sensor)]

@@ -115,7 +115,7 @@ def load_classifier(
     return Classifier(
         model,
         version,
-        run.settings["model"]["cut"],
+        _convert_model_settings(run).cut,
         tuple(run.info["model"]["input_shape"]),
         run.info["class_names"],
         load_preprocessing(run, data_path),
@@ -152,7 +152,7 @@ def _build_model(
 ) -> tuple[nn.Module, ProcessSettings, StoredCode | None]:
     tensors, path = _load_checked_version(run, version), run.get_version_path(version)
     own_tensors = tensors if relay is None else tensors | run.load_local_tensors(version, relay)
-    settings = _convert_section(run, "model", Model)
+    settings = _convert_model_settings(run)
     input_shape, class_count = tuple(run.info["model"]["input_shape"]), len(run.info["class_names"])
     with isolate_caller(is_random=False):
         from orbitsplit.learning.models import torch_model  # It changes the thread count.
@@ -252,7 +252,7 @@ def _compute_reference(
 ) -> FloatArray:
     """Return the logits of `clips`, in a disposable process."""
     run = Run(run_directory)
-    code = _open_code(run, _convert_section(run, "model", Model), factory)
+    code = _open_code(run, _convert_model_settings(run), factory)
     create_module = _bind_factory(run, code.scenario.model, version)
 
     def run_model() -> FloatArray:
@@ -305,6 +305,14 @@ def _convert_section(run: Run, name: str, section: type[_Section]) -> _Section:
         return msgspec.convert(run.settings.get(name, {}), section)
     except msgspec.ValidationError as error:
         raise InputError(f"{run.path / SCENARIO_FILE}: [{name}]: {error}") from error
+
+
+def _convert_model_settings(run: Run) -> Model:
+    """A job with sensor types has split its model at the deepest cut of those."""
+    settings = _convert_section(run, "model", Model)
+    if "sensor_types" not in run.info:
+        return settings
+    return msgspec.structs.replace(settings, cut=run.info["model"]["cut"])
 
 
 def _open_code(run: Run, settings: Model, factory: str | None) -> StoredCode:

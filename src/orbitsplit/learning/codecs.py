@@ -2,7 +2,7 @@
 
 import itertools
 from collections.abc import Sequence
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 import numpy as np
 
@@ -59,6 +59,19 @@ class Uint8ActivationCodec:
             values *= step
             values += minimum
         return values
+
+
+class CodecCrossing(NamedTuple):
+    """A `Crossing` with the codec of each end of one sensor's link."""
+
+    sensor: ActivationCodec
+    relay: ActivationCodec
+
+    def send_activations(self, values: FloatArray) -> FloatArray:
+        return self.relay.decode_values(self.sensor.encode_values(values))
+
+    def return_gradient(self, values: FloatArray) -> FloatArray:
+        return self.sensor.decode_values(self.relay.encode_values(values))
 
 
 def add_weighted_values(sums: Array, values: Array, weight: int) -> None:

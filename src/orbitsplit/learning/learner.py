@@ -17,10 +17,11 @@ from orbitsplit.data.holdings import Holdings
 from orbitsplit.data.partition import Partition
 from orbitsplit.errors import InputError, JobError
 from orbitsplit.fleet.relays import build_relays
+from orbitsplit.fleet.sensors import build_sensors
 from orbitsplit.learning import kernels
 from orbitsplit.learning.activation_cache import ActivationCache
 from orbitsplit.learning.buffer_words import select_buffer_words
-from orbitsplit.learning.codecs import create_activation_codec
+from orbitsplit.learning.codecs import CodecCrossing, create_activation_codec
 from orbitsplit.learning.layout import Array, Buffer, FloatArray, Tensors, parse_tensors
 from orbitsplit.learning.local_tensors import LocalTensors, select_local_names
 from orbitsplit.learning.merge.merger import Merger, Update
@@ -33,14 +34,20 @@ from orbitsplit.learning.metrics import (
 )
 from orbitsplit.learning.models.building import build_split_model, rebuild_builtin_model
 from orbitsplit.learning.models.portability import pickle_model
-from orbitsplit.learning.models.stages import EVALUATION_BATCH_SIZE, SplitModel
+from orbitsplit.learning.models.stages import EVALUATION_BATCH_SIZE, Cut, SplitModel
 from orbitsplit.learning.plugins.algorithm import add_prefix, load_algorithm
 from orbitsplit.learning.plugins.instances import HiddenStateError, PluginError
 from orbitsplit.learning.relay_models import BatchMapper, RelayModels
 from orbitsplit.learning.remainders import add_remainders
 from orbitsplit.learning.repeatability import RepeatedTrial
+from orbitsplit.learning.sensor_cuts import (
+    SensorCosts,
+    build_type_models,
+    check_type_memory,
+    list_type_cuts,
+)
 from orbitsplit.learning.shifted_outputs import check_output_order
-from orbitsplit.learning.step_times import compute_step_times
+from orbitsplit.learning.step_times import compute_relay_step_s, compute_sensor_step_s
 from orbitsplit.learning.training.fused import fuse_chain, plan_back
 from orbitsplit.learning.training.losses import decode_labels, encode_labels
 from orbitsplit.learning.training.plan import RoundPlan
@@ -60,7 +67,7 @@ from orbitsplit.records.layout import BROADCAST_PREFIX, omit_broadcast
 from orbitsplit.records.partial_versions import complete_version
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.files import list_factories
-from orbitsplit.scenario.sections.learning import Strategy
+from orbitsplit.scenario.sections.learning import Model, Strategy
 
 __all__ = ["BackSession", "Evaluation", "FrontSession", "Learner", "Update", "build_learner"]
 
@@ -99,18 +106,31 @@ class Learner:
         initial_tensors: Tensors | None = None,
     ) -> None:
         training = scenario.training
-        self._scenario, self.dataset, self.partition = scenario, dataset, partition
+        self.dataset, self.partition = dataset, partition
         self._relay_count = relay_count
-        model = build_split_model(
-            scenario.model,
-            # What the check finds is common to all relays, so it must not depend on a private clip.
-            dataset.get_public_images() if scenario.has_private_moments() else dataset.train_images,
-            dataset.class_count,
-            scenario.seed,
-            training,
-            initial_tensors=initial_tensors,
-            class_names=dataset.class_names,
+        # What the check finds is common to all relays, so it must not depend on a private clip.
+        is_private = scenario.has_private_moments()
+        images = dataset.get_public_images() if is_private else dataset.train_images
+
+        def build_model(settings: Model, crossing_cuts: tuple[Cut | None, ...]) -> SplitModel:
+            return build_split_model(
+                settings,
+                images,
+                dataset.class_count,
+                scenario.seed,
+                training,
+                initial_tensors=initial_tensors,
+                class_names=dataset.class_names,
+                crossing_cuts=crossing_cuts,
+            )
+
+        check_type_memory(scenario, dataset)
+        settings, model, type_models, self._crossing_cuts = build_type_models(
+            scenario, dataset, build_model
         )
+        self._scenario = replace(scenario, model=settings)
+        # The halves exchange float32 values if each front applies the codec at its own cut.
+        self._exchange_bits = 32 if self._crossing_cuts else training.activation_bits
         frozen_names = model.division.frozen_names if model.division else ()
         self.local_names = select_local_names(scenario, model, frozen_names)
         frozen_names = (*frozen_names, *self.local_names)  # No version changes or carries either.
@@ -148,9 +168,10 @@ class Learner:
         if model.has_constant_front:
             self.activation_cache = self._create_activation_cache(tensors)
         self.value_count = self.merger.layout.value_count
+        # These are of the buffers between the halves. `sensor_costs` has the sizes on the links.
         self.front_byte_count = 4 * model.front.layout.value_count
         self.invitation_byte_count = self.front_byte_count
-        self.activation_byte_count = create_activation_codec(training.activation_bits).count_bytes(
+        self.activation_byte_count = create_activation_codec(self._exchange_bits).count_bytes(
             training.batch_size * math.prod(model.activation_shape)
         )
         self.max_update_byte_count = self.merger.payload_byte_count
@@ -161,9 +182,8 @@ class Learner:
         self.batch_size = training.batch_size
         self.label_byte_count = training.batch_size * self.setup.labels.itemsize
         self.link_label_byte_count = training.batch_size * LINK_LABEL_BYTE_COUNT
-        self.fused_front = (
-            fuse_chain(model.front, training) if training.activation_bits == 32 else None
-        )
+        has_codec = training.activation_bits != 32 or self._crossing_cuts
+        self.fused_front = None if has_codec else fuse_chain(model.front, training)
         self._plugins = PluginSetup(scenario, self.setup) if training.has_plugins() else None
         if self._plugins:
             self._apply_plugins(self._plugins)
@@ -179,9 +199,42 @@ class Learner:
             )
         )
         self._front_flops, self._back_flops = (count.get_total() for count in model.flop_counts)
-        self.sensor_step_s, self.relay_step_s = compute_step_times(
-            training, self._front_flops, self._back_flops
-        )
+        self._apply_types(scenario, type_models)
+
+    def _apply_types(self, scenario: Scenario, models: list[SplitModel]) -> None:
+        """Derive the links' sizes and the step times from `models`, which are by sensor type."""
+        training, plugins, costs = scenario.training, self._plugins, []
+        codec = create_activation_codec(training.activation_bits)
+        self._encodings = [
+            plugins.describe_encoding(model) if plugins else None for model in models
+        ]
+        for index, (cut, model) in enumerate(zip(list_type_cuts(scenario), models, strict=True)):
+            byte_count = codec.count_bytes(self.batch_size * math.prod(model.activation_shape))
+            if encoding := self._encodings[index]:
+                byte_count = encoding.byte_count
+            layouts = [model.front.layout, *(plugins.list_sensor_layouts(model) if plugins else ())]
+            flop_count = self.batch_size * model.flop_counts[0].get_total()
+            costs.append(
+                SensorCosts(
+                    cut,
+                    model.activation_shape,
+                    byte_count + self.norm_byte_count,
+                    4 * sum(layout.value_count for layout in layouts),
+                    4 * model.front.layout.value_count + self.norm_byte_count,
+                    flop_count,
+                    compute_sensor_step_s(scenario, index, flop_count),
+                )
+            )
+        self.sensor_costs = tuple(costs)
+        self.crossing_types: Array | None = None  # by sensor, if its type changes its arithmetic
+        clip_flops: float = self._back_flops
+        if len(models) > 1:
+            type_indices = build_sensors(scenario, build_relays(scenario)).type_index
+            back_flops = np.array([model.flop_counts[1].get_total() for model in models])
+            counts = np.bincount(type_indices, minlength=len(models))
+            clip_flops = float(np.average(back_flops, weights=counts))
+            self.crossing_types = type_indices if self._crossing_cuts else None
+        self.relay_step_s = compute_relay_step_s(training, clip_flops)
 
     def _create_activation_cache(self, tensors: Tensors) -> ActivationCache:
         dataset, algorithm = self.dataset, self.merger.algorithm
@@ -253,7 +306,12 @@ class Learner:
 
     def record_streams(self) -> None:
         """Accept that later calls of the model's factory have advanced its module's generators."""
-        for stage in self._model.front.stages + self._model.back.stages:
+        model = self._model
+        for stage in (
+            stage
+            for chain in (model.front, model.back, *model.crossing_fronts)
+            for stage in chain.stages
+        ):
             if record_streams := getattr(stage, "record_streams", None):
                 record_streams()
 
@@ -265,7 +323,9 @@ class Learner:
             raise JobError(f"this process has no copy of model.factory = {settings.factory!r}")
         settings = replace(settings, initial_origin=None)  # It cannot be a cache's key.
         model: SplitModel = (
-            _rebuild_shared_model(settings, dataset.input_shape, dataset.class_count)
+            _rebuild_shared_model(
+                settings, dataset.input_shape, dataset.class_count, self._crossing_cuts
+            )
             if self._pickled_model is None
             else pickle.loads(self._pickled_model.data)
         )
@@ -324,7 +384,7 @@ class Learner:
             dataset.class_count,
             model,
             self.merger,
-            create_activation_codec(training.activation_bits),
+            create_activation_codec(self._exchange_bits),
             images,
             labels,
             self.local_tensors,
@@ -337,15 +397,16 @@ class Learner:
     def strategy_settings(self) -> Strategy:
         return self._scenario.strategy
 
-    def count_sensor_step_flops(self) -> int:
-        return self.batch_size * self._front_flops
+    def get_deepest_costs(self) -> SensorCosts:
+        """Return those of the first sensor type with the cut at which the model is split."""
+        return next(costs for costs in self.sensor_costs if costs.cut == self._scenario.model.cut)
 
     def describe_model(self) -> dict[str, Any]:
         """Return the model's shapes, sizes, costs and implementation, as JSON values.
 
-        FLOPs are those of the forward and the backward pass.
+        FLOPs are those of the forward and the backward pass. With sensor types, the cut is the deepest.
         """
-        model = self._model
+        model, costs = self._model, self.get_deepest_costs()
         stage_names = _name_stages(model)
         uses_kernels = not {"torch", "relu"}.issuperset(stage_names[0] + stage_names[1])
         return {
@@ -364,11 +425,11 @@ class Learner:
             ),
             "front_value_count": model.front.layout.value_count,
             "front_byte_count": self.front_byte_count,
-            "activation_byte_count": self.activation_byte_count,
+            "activation_byte_count": costs.activation_byte_count,
             "update_byte_count": self.max_update_byte_count,
             "front_flops_per_clip": self._front_flops,
             "back_flops_per_clip": self._back_flops,
-            "sensor_step_s": self.sensor_step_s,
+            "sensor_step_s": costs.step_s,
             "relay_step_s": self.relay_step_s,
             "server_optimizer": self._scenario.strategy.describe_optimizer(),
             "kernel": kernels.get_instruction_set() if uses_kernels else _describe_torch_path(),
@@ -383,7 +444,9 @@ class Learner:
 
     def start_front(self, invitation: Buffer, sensor: int, seed: int) -> FrontSession:
         """Start the round of `sensor`, which must hold a clip, from a `BackSession.invitation`."""
-        return self.create_front(invitation, self.partition.get_clip_indices(sensor), seed, None)
+        type_index = 0 if self.crossing_types is None else self.crossing_types.item(sensor)
+        clip_indices = self.partition.get_clip_indices(sensor)
+        return self.create_front(invitation, clip_indices, seed, None, type_index=type_index)
 
     def create_front(
         self,
@@ -392,13 +455,28 @@ class Learner:
         seed: int,
         plan: RoundPlan | None,
         step_count: int = 1,
+        type_index: int = 0,
     ) -> FrontSession:
         setup = self.setup.replace_learning_rate(self.get_learning_rate(plan))
-        if plugins := self._plugins:
-            return PluginFrontSession(
-                setup, plugins, invitation, clip_indices, seed, plan, step_count
-            )
-        return FrontSession(setup, invitation, clip_indices, seed)
+        session = (
+            PluginFrontSession(setup, plugins, invitation, clip_indices, seed, plan, step_count)
+            if (plugins := self._plugins)
+            else FrontSession(setup, invitation, clip_indices, seed)
+        )
+        if self._crossing_cuts:
+            session.insert_crossing(type_index, self._create_crossing(type_index, seed), seed)
+        return session
+
+    def _create_crossing(self, type_index: int, seed: int) -> CodecCrossing:
+        """Each end of a sensor's link has its own object of the user's codec."""
+        plugins, encoding = self._plugins, self._encodings[type_index]
+        builtin = create_activation_codec(self._scenario.training.activation_bits)
+        sensor, relay = (
+            (plugins and plugins.create_codec(seed + end, f"{role} {type_index}", encoding))
+            or builtin
+            for end, role in enumerate(("sensor", "relay"))
+        )
+        return CodecCrossing(sensor, relay)
 
     def start_back(
         self, version_file: Buffer, seed: int, plan: RoundPlan | None = None
@@ -557,12 +635,19 @@ class Learner:
         back = self.start_back(self.initial_version, 0)
         # With one clip, a plug-in's random choice among a batch's clips would change nothing.
         clip_count = min(self.batch_size, len(self.dataset.train_labels)) if self._plugins else 1
-        front = self.create_front(back.invitation, np.arange(clip_count), 0, None)
+        fronts = {
+            index: self.create_front(back.invitation, np.arange(clip_count), 0, None, 1, index)
+            for index in range(len(self._crossing_cuts) or 1)
+        }
         try:
-            gradient = back.step([(0, *front.forward())])[0]
-            digest = hashlib.sha256(bytes(gradient or b""))
-            front.backward(gradient)
-            update = back.finish_round([(0, front.get_weights(), 1)])
+            digest = hashlib.sha256()
+            for index, front in fronts.items():
+                gradient = back.step([(index, *front.forward())])[0]
+                digest.update(bytes(gradient or b""))
+                front.backward(gradient)
+            update = back.finish_round(
+                [(key, item.get_weights(), 1) for key, item in fronts.items()]
+            )
         except PluginError as error:
             raise InputError(str(error)) from error
         except (JobError, RuntimeError, ValueError, MemoryError) as error:
@@ -573,7 +658,7 @@ class Learner:
         digest.update(update.payload)
         digest.update(update.relay_state)
         if has_commit and (self.merger.algorithm or self._scenario.strategy.factory):
-            del front, back  # The relay's witness now serves the commit, or else a sensor.
+            del front, fronts, back  # The relay's witness now serves the commit, or else a sensor.
             try:
                 digest.update(self.merger.compute_trial_commit(self.initial_version, update))
             except JobError as error:  # The job's first commit reports any other.

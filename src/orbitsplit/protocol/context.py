@@ -27,7 +27,7 @@ from orbitsplit.protocol.invariants import InvariantError
 from orbitsplit.protocol.messages import LinkMessage, TrafficKind
 from orbitsplit.protocol.observations import Observation
 from orbitsplit.protocol.policies import Policies
-from orbitsplit.protocol.timing import Timing
+from orbitsplit.protocol.timing import StepDurations, Timing, compute_step_durations
 from orbitsplit.records.events import Row
 from orbitsplit.records.node_table import NodeTable
 from orbitsplit.scenario import Scenario
@@ -57,8 +57,20 @@ class Environment:
     @cached_property
     def power(self) -> PowerSupply:
         relays, sensors = self.relays, self.sensors
-        coordinates = relays.latitude_deg, relays.longitude_deg
-        return PowerSupply(self.scenario, *coordinates, sensors.home_relay, sensors.battery_wh)
+        traits = sensors.home_relay, sensors.battery_wh, sensors.type_index
+        return PowerSupply(self.scenario, relays.latitude_deg, relays.longitude_deg, *traits)
+
+    def compute_sensor_durations(self, sensor: int, latency_us: int | None = None) -> StepDurations:
+        """Return those of `sensor` in this phase. See `compute_step_durations`."""
+        traits = self.sensors
+        return compute_step_durations(
+            self.scenario,
+            self.learner,
+            traits.type_index.item(sensor),
+            traits.kbit_s.item(sensor),
+            traits.step_us.item(sensor),
+            latency_us,
+        )
 
     def get_step_count(self, sensor: int, invited_us: int) -> int:
         """Return the steps of `sensor` in a whole round of this phase that begins at `invited_us`."""

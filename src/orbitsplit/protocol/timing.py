@@ -1,9 +1,11 @@
 """Every period and timeout of the protocol, derived from the pass window and the link rates."""
 
 import math
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 import numpy as np
+from numpy.typing import NDArray
 
 from orbitsplit.contacts.plan import ContactPlan
 from orbitsplit.data.partition import Partition
@@ -103,9 +105,22 @@ class StepDurations:
         return [self.first_us, *middle_us, *mixed_us, self.last_us]
 
 
+def combine_durations(
+    select: Callable[[Iterable[int]], int], durations: list[StepDurations]
+) -> StepDurations:
+    """Apply `select`, which is `min` or `max`, to each exchange of `durations`."""
+    if len(durations) == 1:
+        return durations[0]
+    columns = zip(
+        *((item.first_us, item.middle_us, item.last_us) for item in durations), strict=True
+    )
+    return StepDurations(*map(select, columns))
+
+
 def compute_step_durations(
     scenario: Scenario,
     learner: Learner,
+    type_index: int,
     kbit_s: float,
     sensor_step_us: int,
     latency_us: int | None = None,
@@ -115,19 +130,52 @@ def compute_step_durations(
     if latency_us is None:
         latency_us = get_max_latency_us(scenario, "sensor")
     relay_step_us = to_microseconds(learner.relay_step_s)
-    label_bytes = learner.link_label_byte_count
+    label_bytes, costs = learner.link_label_byte_count, learner.sensor_costs[type_index]
 
     def compute_leg_us(compute_us: int, byte_count: int) -> int:
         transmission_us = compute_transmission_us(byte_count + STEP_HEADER_BYTES, kbit_s)
         return round_up(compute_us + transmission_us + latency_us, slot_us)
 
-    activation_us = compute_leg_us(sensor_step_us, learner.activation_byte_count + label_bytes)
-    gradient_us = compute_leg_us(relay_step_us, learner.activation_byte_count)
+    activation_us = compute_leg_us(sensor_step_us, costs.activation_byte_count + label_bytes)
+    gradient_us = compute_leg_us(relay_step_us, costs.activation_byte_count)
     return StepDurations(
-        first_us=compute_leg_us(0, learner.invitation_byte_count) + activation_us,
+        first_us=compute_leg_us(0, costs.invitation_byte_count) + activation_us,
         middle_us=gradient_us + activation_us,
-        last_us=gradient_us + compute_leg_us(0, learner.front_byte_count),
+        last_us=gradient_us + compute_leg_us(0, costs.front_byte_count),
     )
+
+
+def estimate_durations(
+    scenario: Scenario,
+    learner: Learner,
+    sensors: Sensors,
+    tail_fraction: float | None = None,
+    selection: slice = slice(None),
+) -> StepDurations:
+    """Return those of the sensor than which `tail_fraction` of `selection` are slower, or the median.
+
+    A rate and a step time are comparable only within a type, so the quantile is taken twice: of
+    each type's traits, and then of the types by their sensor counts. A step waits for all of its
+    sensors, so the result covers the faster types too.
+    """
+
+    def select_traits(rates: FloatArray, steps_us: NDArray[np.int64]) -> tuple[float, int]:
+        if tail_fraction is None:
+            return float(np.median(rates)), int(np.median(steps_us))
+        kbit_s = float(np.quantile(rates, tail_fraction))
+        return kbit_s, int(np.quantile(steps_us, 1 - tail_fraction))
+
+    type_indices, groups = sensors.type_index[selection], []
+    for index in np.flatnonzero(np.bincount(type_indices)).tolist():
+        is_member = type_indices == index
+        traits = select_traits(
+            sensors.kbit_s[selection][is_member], sensors.step_us[selection][is_member]
+        )
+        groups.append((compute_step_durations(scenario, learner, index, *traits), is_member.sum()))
+    groups.sort(key=lambda group: sum(group[0].list_durations(scenario.training.steps_per_round)))
+    covered_count = len(type_indices) * (0.5 if tail_fraction is None else 1 - tail_fraction)
+    end = int(np.searchsorted(np.cumsum([count for _, count in groups]), covered_count)) + 1
+    return combine_durations(max, [durations for durations, _ in groups[:end]])
 
 
 def compute_step_timeout_us(scenario: Scenario, expected_us: int) -> int:
@@ -272,18 +320,12 @@ def derive_timing(
     step_count = estimate_round_steps(scenario.training, step_counts)
     has_arrivals = scenario.data.has_arrivals()  # A sensor then starts with one clip.
     min_step_count = scenario.training.count_steps(1) if has_arrivals else step_counts.min()
-    median_durations_us = compute_step_durations(
-        scenario, learner, float(np.median(sensors.kbit_s)), int(np.median(sensors.step_us))
-    ).list_durations(step_count)
-    expected_durations_us = compute_step_durations(
-        scenario,
-        learner,
-        float(np.quantile(sensors.kbit_s, quantile)),
-        int(np.quantile(sensors.step_us, 1 - quantile)),
-    ).list_durations(step_count)
-    slowest_durations_us = compute_step_durations(
-        scenario, learner, float(sensors.kbit_s.min()), int(sensors.step_us.max())
-    ).list_durations(int(step_counts.max()), int(min_step_count))
+    median, expected, slowest = (
+        estimate_durations(scenario, learner, sensors, fraction) for fraction in (None, quantile, 0)
+    )
+    median_durations_us = median.list_durations(step_count)
+    expected_durations_us = expected.list_durations(step_count)
+    slowest_durations_us = slowest.list_durations(int(step_counts.max()), int(min_step_count))
     return Timing(
         slot_us=slot_us,
         pass_window_us=window_us,

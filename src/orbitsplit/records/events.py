@@ -118,8 +118,8 @@ class BatteriesReported(RelayRow, tag=12):
     levels: list[float]
 
 
-class TrainingComputed(RelayRow, tag=13):
-    """The worker's result, as the relay's driver received it. Only `verify` reads this row.
+class TrainingComputed(RelayRow, tag=13, omit_defaults=True):
+    """The worker's result, as the relay's driver received it. No node reads this row.
 
     For `busy_us`, a link carried one of the training's messages or a sensor computed. Format 4 has an
     upper bound of that. A training that had transfers but no result has an empty digest.
@@ -129,6 +129,8 @@ class TrainingComputed(RelayRow, tag=13):
     payload_digest: bytes
     byte_count: int
     busy_us: int
+    # Of the result, by sensor type if the job has types. Format 4 has an integer that nothing reads.
+    type_clip_counts: list[int] | int = 0
 
 
 class TrainingExtended(RelayRow, tag=14):

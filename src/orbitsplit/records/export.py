@@ -337,4 +337,6 @@ class _RowFormatter:
                 entry[field] = value
         if isinstance(row, events.ContributionSent | events.UploadSent):
             entry["peer"] = entry.pop("satellite")
+        elif isinstance(row, events.TrainingComputed) and isinstance(row.type_clip_counts, int):
+            del entry["type_clip_counts"]
         return entry

@@ -209,6 +209,7 @@ def _list_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
     yield from _list_learning_exclusions(scenario)
     yield from _list_data_exclusions(scenario)
     yield from _list_fleet_exclusions(scenario)
+    yield from _list_type_exclusions(scenario)
     yield from _list_file_exclusions(scenario)
     yield from _list_link_exclusions(scenario)
     yield from _list_ground_exclusions(scenario)
@@ -323,7 +324,7 @@ def _list_fleet_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
         yield Exclusion("sensors", "duty_period_s", "awake_fraction", True)
     if not scenario.energy.deplete_batteries:
         yield Exclusion("energy", "idle_mw solar_mw", "deplete_batteries", True)
-    if scenario.training.sensor_step_s == 0:
+    if scenario.training.sensor_step_s == 0 and not any(t.mflop_s for t in sensors.list_types()):
         yield Exclusion("sensors", "step_time_sigma", "training.sensor_step_s", True)
     has_move_fault = any(fault.kind == "move" for fault in scenario.list_all_faults())
     neighbor_key = "" if has_move_fault else "neighbor_count max_distance_km"
@@ -336,6 +337,34 @@ def _list_fleet_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
         yield Exclusion("mobility", f"mean_dwell_s {neighbor_key} {names}", "mobile_fraction", True)
     if not mobility.unannounced_fraction:
         yield Exclusion("mobility", "association_timeout_s", "unannounced_fraction", True)
+
+
+def _list_type_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
+    """Yield the keys that every sensor type replaces, and the types' own keys without an effect."""
+    if not (types := scenario.sensors.types):
+        return
+    for name, keys in {
+        "cut": "model.cut",
+        "mflop_s": "training.sensor_step_s training.sensor_mflop_s",
+        "kbit_s": _list_sensor_rate_keys(scenario),
+        "battery_wh": "energy.battery_wh",
+        "solar_mw": "energy.solar_mw",
+    }.items():
+        if all(getattr(item, name) is not None for item in types):
+            yield Exclusion("", keys, _list_type_keys(scenario, name), True)
+    for index, item in enumerate(types):
+        if item.solar_mw and not scenario.energy.deplete_batteries:
+            yield Exclusion(f"sensors.types.{index}", "solar_mw", "energy.deplete_batteries", True)
+
+
+def _list_type_keys(scenario: Scenario, name: str) -> str:
+    indices = range(len(scenario.sensors.types or ()))
+    return " ".join(f"sensors.types.{index}.{name}" for index in indices)
+
+
+def _list_sensor_rate_keys(scenario: Scenario) -> str:
+    indices = range(len(scenario.fleet.regions))
+    return " ".join(["links.sensor_kbit_s", *(f"fleet.regions.{i}.sensor_kbit_s" for i in indices)])
 
 
 def _list_file_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
@@ -354,11 +383,14 @@ def _list_file_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
                     f"fleet.regions.{index}", name, "fleet.relays_path", True, condition
                 )
     if scenario.sensors.path is not None:
-        region_rates = "".join(f" fleet.regions.{index}.sensor_kbit_s" for index, _ in regions)
+        speed_keys = "training.sensor_step_s training.sensor_mflop_s sensors.step_time_sigma "
+        speed_keys += _list_type_keys(scenario, "mflop_s")
+        rate_keys = f"{_list_sensor_rate_keys(scenario)} {_list_type_keys(scenario, 'kbit_s')}"
         for column, keys in {
-            "sensor_step_s": "training.sensor_step_s training.sensor_mflop_s "
-            "sensors.step_time_sigma",
-            "sensor_kbit_s": f"links.sensor_kbit_s sensors.rate_sigma{region_rates}",
+            "sensor_step_s": speed_keys,
+            "sensor_mflop_s": speed_keys,
+            "sensor_kbit_s": f"{rate_keys} sensors.rate_sigma",
+            "battery_wh": _list_type_keys(scenario, "battery_wh"),
             "awake_fraction": "sensors.awake_fraction",
             "duty_period_s": "sensors.duty_period_s",
         }.items():
@@ -463,7 +495,8 @@ def _list_format_4_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
     constellation, fleet, data = scenario.constellation, scenario.fleet, scenario.data
     has_plan = constellation.kind == "contact_plan"
     # A Walker constellation's phase is a longitude, and only ION's plans have absolute times.
-    has_dates = constellation.kind == "tle" or data.seasons or scenario.energy.solar_mw
+    has_panels = scenario.energy.solar_mw or any(scenario.list_solar_mw())
+    has_dates = constellation.kind == "tle" or data.seasons or has_panels
     if not (has_dates or (has_plan and constellation.format == "ion")):
         yield Exclusion("constellation", "start_utc", "kind format" if has_plan else "kind")
     for index in range(len(fleet.regions)) if has_plan else ():

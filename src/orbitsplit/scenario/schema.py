@@ -145,6 +145,20 @@ class Scenario(Section):
             privacy.clip_norm and not privacy.public_moments and (data.path or data.factory)
         )
 
+    def list_solar_mw(self) -> list[float]:
+        """Return by sensor type the power of its panel. Only batteries that deplete have one."""
+        energy = self.energy
+        powers_mw = [
+            energy.solar_mw if item.solar_mw is None else item.solar_mw
+            for item in self.sensors.list_types()
+        ]
+        return [power_mw if power_mw and energy.deplete_batteries else 0 for power_mw in powers_mw]
+
+    def has_energy_flows(self) -> bool:
+        """Return whether a battery's charge also changes between rounds."""
+        energy = self.energy
+        return energy.deplete_batteries and bool(energy.idle_mw or any(self.list_solar_mw()))
+
     def has_local_epochs(self) -> bool:
         return any(phase.training.local_epochs for phase in self.list_phases())
 

@@ -71,6 +71,18 @@ def _check_onboard_fleet(scenario: Scenario) -> None:
                 impairment.tier,
                 f'{_ONBOARD_SITE} has no such radio links; use "station" for the stations\' links',
             )
+    for index, sensor_type in enumerate(scenario.sensors.types or ()):
+        if sensor_type.kbit_s is not None:
+            cause = f"{_ONBOARD_SITE} has no radio link between a sensor and its relay"
+            type_key = ("sensors", "types", index, "kbit_s")
+            raise create_value_error(type_key, sensor_type.kbit_s, cause)
+        if sensor_type.fraction not in (None, 0, 1):
+            raise create_value_error(
+                ("sensors", "types", index, "fraction"),
+                sensor_type.fraction,
+                f"it divides each relay's sensors, but with {_ONBOARD_SITE} a relay has one; "
+                "give sensors.path a column `type` instead",
+            )
     for index, fault in enumerate(scenario.faults):
         if fault.kind == "move":
             key = ("faults", index, "kind")

@@ -6,7 +6,7 @@ from numpy.typing import NDArray
 from orbitsplit.fleet.geodesy import FloatArray
 from orbitsplit.fleet.power import CHARGE_PERIOD_US
 from orbitsplit.protocol.training.battery_reports import Reports
-from orbitsplit.protocol.training.round_costs import compute_round_costs, is_short
+from orbitsplit.protocol.training.round_costs import compute_required_charges_nj, is_short
 from orbitsplit.simulation.world import World
 from orbitsplit.units import round_up
 
@@ -36,8 +36,8 @@ class ChargeTracker:
         )
         if training.local_epochs:
             clip_counts = world.partition.count_held_clips(self.get_next_us())
-        costs = compute_round_costs(world, version)
-        self._required_nj = costs.compute_required_nj(training.count_steps(clip_counts))
+        step_counts = training.count_steps(clip_counts)
+        self._required_nj = compute_required_charges_nj(world, version, step_counts)
 
     def add_reports(self, reports: Reports) -> None:
         power = self._world.power

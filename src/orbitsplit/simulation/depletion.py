@@ -26,7 +26,7 @@ ChargeRow = SensorsDepleted | SensorsRecharged
 class DepletionMonitor:
     def __init__(self, world: World) -> None:
         self._world = world
-        self._charges = ChargeTracker(world) if world.scenario.energy.has_flows() else None
+        self._charges = ChargeTracker(world) if world.scenario.has_energy_flows() else None
         has_batteries = world.scenario.energy.deplete_batteries
         self._is_depleted = np.zeros(world.sensors.count if has_batteries else 0, np.bool_)
         self._lost_nodes: set[int] = set()  # by a fault without an end

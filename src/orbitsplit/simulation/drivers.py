@@ -341,6 +341,7 @@ class RelayDriver(Driver):
                     result.payload_digest if result else b"",
                     len(result.update.payload) if result else 0,
                     self.cell.links.meter.busy_us,
+                    (result and self.cell.trainer.type_clip_counts) or 0,
                 )
             )
 

@@ -7,7 +7,7 @@ import numpy as np
 from orbitsplit.fleet.geodesy import FloatArray
 from orbitsplit.fleet.moves import Integers
 from orbitsplit.protocol.timing import STEP_TIMEOUT_FACTOR
-from orbitsplit.protocol.training.steps import StepTag, measure_round_messages
+from orbitsplit.protocol.training.steps import measure_round_messages
 from orbitsplit.simulation.link_quality import get_link_quality
 from orbitsplit.simulation.world import World
 from orbitsplit.units import round_up, to_microseconds
@@ -46,7 +46,10 @@ def compute_training_times(
     """
     phase, timing = world.get_phase(base_version), world.timing
     traits, slot_us = phase.sensors, timing.slot_us
-    sizes = measure_round_messages(StepTag(0, base_version, 0, 0), world)
+    type_sizes = np.array(measure_round_messages(world, base_version))
+    # One row serves all sensors of a fleet without types.
+    rows = traits.type_index[sensors] if len(type_sizes) > 1 else [0]
+    invitation_size, activations_size, gradient_size, front_size = type_sizes[rows].T
     qualities = [
         get_link_quality(world.scenario.links, "sensor", name) for name in world.relays.region_names
     ]
@@ -56,7 +59,7 @@ def compute_training_times(
     byte_us = 8000 / (traits.kbit_s[sensors] * rate_factor)
 
     def compute_message_us(
-        compute_us: Integers | int, byte_count: int, has_loss: bool = True
+        compute_us: Integers | int, byte_count: Integers, has_loss: bool = True
     ) -> FloatArray:
         transmission_us = byte_count * byte_us
         duration_us: FloatArray = (
@@ -68,17 +71,17 @@ def compute_training_times(
             )
         return duration_us
 
-    activations_us = compute_message_us(traits.step_us[sensors], sizes.activations)
-    gradient_us = compute_message_us(to_microseconds(phase.learner.relay_step_s), sizes.gradient)
-    first_us = compute_message_us(0, sizes.invitation) + activations_us
+    activations_us = compute_message_us(traits.step_us[sensors], activations_size)
+    gradient_us = compute_message_us(to_microseconds(phase.learner.relay_step_s), gradient_size)
+    first_us = compute_message_us(0, invitation_size) + activations_us
     timeout_s = phase.scenario.round.step_timeout_s
     timeout_us: float | FloatArray = (
         round_up(to_microseconds(timeout_s), slot_us) if timeout_s else np.inf
     )
     middle_us = np.minimum(gradient_us + activations_us, timeout_us)
-    last_us = np.minimum(gradient_us + compute_message_us(0, sizes.front_weights), timeout_us)
-    lossless_us = compute_message_us(0, sizes.invitation, has_loss=False)
-    lossless_us += compute_message_us(traits.step_us[sensors], sizes.activations, has_loss=False)
+    last_us = np.minimum(gradient_us + compute_message_us(0, front_size), timeout_us)
+    lossless_us = compute_message_us(0, invitation_size, has_loss=False)
+    lossless_us += compute_message_us(traits.step_us[sensors], activations_size, has_loss=False)
     first_us = np.minimum(first_us, timeout_us)
     first_us[(lossless_us > timeout_us) | (world.partition.clip_counts[sensors] == 0)] = np.inf
     training, partition = phase.scenario.training, world.partition
@@ -94,7 +97,7 @@ def compute_training_times(
         np.minimum(first_us, UNUSABLE_US).astype(np.int64),
         np.minimum(training_us, UNUSABLE_US).astype(np.int64),
         np.maximum(timeout_us - first_us, 0).astype(np.int64),
-        np.ceil(sizes.invitation * byte_us).astype(np.int64),
-        np.ceil(sizes.activations * byte_us).astype(np.int64),
+        np.ceil(invitation_size * byte_us).astype(np.int64),
+        np.ceil(activations_size * byte_us).astype(np.int64),
         latency_us,
     )

@@ -168,7 +168,7 @@ class SensorLinks:
         """Send `message` at `time_us`. Without `compute_us`, each sensor first computes its step."""
         slot_us, quality, tag = self._slot_us, self._quality, message.tag
         losses, index = self.get_losses(tag), get_message_index(message, self._world)
-        byte_count, repeated_count = losses.byte_counts[index], 0
+        repeated_count = 0
         is_request, is_refusal = (
             isinstance(message, (Invitation, Gradient)),
             isinstance(message, StepRefusal),
@@ -181,8 +181,8 @@ class SensorLinks:
                 continue
             end_us, _, step_us = self.by_sensor[sensor]
             start_us = time_us + (step_us if compute_us is None else compute_us)
-            lossy, planned = losses.get_transfers(sensor, kbit_s)
-            link_us, count, excess_us, mean_us = lossy.get(index) or planned[byte_count]
+            lossy, planned, sizes = losses.get_transfers(sensor, kbit_s)
+            link_us, count, excess_us, mean_us = lossy.get(index) or planned[sizes[index]]
             repeated_count += count
             finish_us = add_sleep_time(self._world.sensors, sensor, start_us, start_us + link_us)
             delays_us = quality.draw_delays_us(self._generator)
@@ -204,9 +204,8 @@ class SensorLinks:
         if is_request:
             self._trainer.count_bytes(tag, repeated_count, 0)
         elif not is_refusal:
-            self._trainer.count_bytes(
-                tag, 0, len(message.attachments) * byte_count + repeated_count
-            )
+            byte_count = losses.count_bytes(message.attachments, index)
+            self._trainer.count_bytes(tag, 0, byte_count + repeated_count)
         for (arrival_us, _), attachments in cohorts.items():
             self.add_event(arrival_us, replace(message, attachments=attachments))
 
@@ -226,9 +225,7 @@ class SensorLinks:
         if self.events or quality.duplicate_fraction or quality.late_fraction:
             return None
         reply = create_reply(world, request, request.attachments)
-        byte_counts = self.get_losses(request.tag).byte_counts
         index, reply_index = 2 * reply.tag.step, get_message_index(reply, world)
-        request_size, reply_size = byte_counts[index], byte_counts[reply_index]
         has_step, latency_us = type(reply) is Activations, quality.latency_us
         start_us, steady_links = now_us + compute_us + latency_us, self._steady_links
         times_us: ArrivalTimes = {}
@@ -237,7 +234,8 @@ class SensorLinks:
         for sensor in request.attachments:
             if sensor not in steady_links:
                 return None
-            end_us, step_us, (lossy, planned) = steady_links[sensor]
+            end_us, step_us, (lossy, planned, sizes) = steady_links[sensor]
+            request_size, reply_size = sizes[index], sizes[reply_index]
             link_us, sent, excess_us, _ = lossy.get(index) or planned[request_size]
             time_us = start_us + link_us
             times_us[sensor] = time_us = time_us + -time_us % slot_us  # `round_up`, without a call

@@ -10,7 +10,7 @@ import itertools
 import math
 import struct
 from bisect import bisect_right
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 from orbitsplit.protocol.timing import STEP_HEADER_BYTES
 from orbitsplit.protocol.training.steps import (
@@ -30,7 +30,8 @@ _unpack_words = struct.Struct("<16I").unpack
 # A message's link time, its repeated bytes, the repeats' time less its mean, and that mean.
 Transfer = tuple[int, int, int, int]
 # Those of one link: by index for the messages that lose a frame, and by size for the others.
-Transfers = tuple[dict[int, Transfer], dict[int, Transfer]]
+# The third item has each message's size, by index.
+Transfers = tuple[dict[int, Transfer], dict[int, Transfer], list[int]]
 
 
 class RoundLosses:
@@ -41,8 +42,9 @@ class RoundLosses:
         self._timing = world.timing
         self._key = f"{world.scenario.seed}/lost frames/{tag.relay}/{tag.invited_us}".encode()
         step_count = world.get_phase(tag.base_version).scenario.training.steps_per_round
-        self._sizes = measure_round_messages(tag, world)
-        self.byte_counts, self._first_frames = _list_messages(self._sizes, step_count)
+        self._sensors = world.sensors
+        self._sizes = measure_round_messages(world, tag.base_version)  # by sensor type
+        self._messages = [_list_messages(sizes, step_count) for sizes in self._sizes]  # likewise
         self._repeated_bytes: RepeatedBytes = {}
         self._transfers: dict[tuple[int, float], Transfers] = {}  # by sensor and rate
 
@@ -53,20 +55,28 @@ class RoundLosses:
                 self.draw_offsets(sensor)
         return self._repeated_bytes
 
+    def count_bytes(self, sensors: Collection[int], index: int) -> int:
+        """Return the bytes of message `index` on the links of all `sensors`, without repeats."""
+        messages = self._messages
+        if len(messages) == 1:
+            return len(sensors) * messages[0][0][index]
+        return sum(messages[item][0][index] for item in map(self._sensors.type_index.item, sensors))
+
     def get_transfers(self, sensor: int, kbit_s: float) -> Transfers:
         if transfers := self._transfers.get((sensor, kbit_s)):
             return transfers
-        timing, lossy = self._timing, {}
-        planned = _plan_transfers(self._sizes, kbit_s, self.loss_fraction, timing.link_timeout_us)
+        timing, lossy, type_index = self._timing, {}, self._get_type_index(sensor)
+        sizes, byte_counts = self._sizes[type_index], self._messages[type_index][0]
+        planned = _plan_transfers(sizes, kbit_s, self.loss_fraction, timing.link_timeout_us)
         for index, offsets in self.draw_offsets(sensor).items() if self.loss_fraction else ():
-            size, repeated_count = self.byte_counts[index], self._repeated_bytes[sensor][index]
+            size, repeated_count = byte_counts[index], self._repeated_bytes[sensor][index]
             lossless_us, _, _, mean_us = planned[size]
             link_us = compute_transmission_us(size + repeated_count, kbit_s)
             link_us += compute_repeat_delay_us(
                 offsets, timing, kbit_s, size, SENSOR_FRAME_BYTE_COUNT
             )
             lossy[index] = (link_us, repeated_count, link_us - lossless_us - mean_us, mean_us)
-        transfers = self._transfers[sensor, kbit_s] = (lossy, planned)
+        transfers = self._transfers[sensor, kbit_s] = (lossy, planned, byte_counts)
         return transfers
 
     def draw_offsets(self, sensor: int) -> dict[int, list[int]]:
@@ -76,7 +86,8 @@ class RoundLosses:
         """
         offsets: dict[int, list[int]] = {}
         counts = self._repeated_bytes[sensor] = {}
-        frame, block, first_frames = 0, 0, self._first_frames
+        byte_counts, first_frames = self._messages[self._get_type_index(sensor)]
+        frame = block = 0
         log_survival, frame_count = math.log1p(-self.loss_fraction), first_frames[-1]
         while True:
             key = b"%b/%d/%d" % (self._key, sensor, block)
@@ -87,7 +98,7 @@ class RoundLosses:
                 frame += int(distance)
                 index = bisect_right(first_frames, frame) - 1
                 offset = (frame - first_frames[index]) * SENSOR_FRAME_BYTE_COUNT
-                count = count_repeat_bytes(offset, self.byte_counts[index], SENSOR_FRAME_BYTE_COUNT)
+                count = count_repeat_bytes(offset, byte_counts[index], SENSOR_FRAME_BYTE_COUNT)
                 if index in offsets:
                     offsets[index].append(offset)
                     counts[index] += count
@@ -95,8 +106,11 @@ class RoundLosses:
                     offsets[index], counts[index] = [offset], count
             block += 1
 
+    def _get_type_index(self, sensor: int) -> int:
+        return self._sensors.type_index.item(sensor) if len(self._sizes) > 1 else 0
 
-@functools.lru_cache(maxsize=16)
+
+@functools.lru_cache(maxsize=128)
 def _list_messages(sizes: MessageSizes, step_count: int) -> tuple[list[int], list[int]]:
     """Return by index each message's bytes and first frame. The frames' total follows the last."""
     byte_counts = [sizes.invitation, *[sizes.activations, sizes.gradient] * step_count]

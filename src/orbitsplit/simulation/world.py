@@ -13,8 +13,8 @@ from orbitsplit.data.origin_check import check_weights_origin
 from orbitsplit.data.partition import Partition, build_partition
 from orbitsplit.data.targets import check_recall_floor, check_target
 from orbitsplit.fleet.mobility import Mobility
-from orbitsplit.fleet.relays import build_relays
-from orbitsplit.fleet.sensors import build_sensors
+from orbitsplit.fleet.relays import Relays, build_relays
+from orbitsplit.fleet.sensors import Sensors, build_sensors
 from orbitsplit.learning.learner import Learner, build_learner
 from orbitsplit.learning.models.check_cache import use_cache_directory
 from orbitsplit.learning.plugins.datasets import load_job_dataset
@@ -75,8 +75,8 @@ def build_world(
     create_learner = use_cache_directory(cache_directory)(create_learner)
     with check_optional_arguments(scenario.runtime.strict_inputs):
         learner, policies = create_learner(scenario, dataset, partition), load_policies(scenario)
-    if scenario.training.sensor_step_s is None:
-        sensors = build_sensors(scenario, relays, learner.sensor_step_s)
+    if scenario.training.sensor_step_s is None or scenario.sensors.types or scenario.sensors.path:
+        sensors = _build_timed_sensors(scenario, relays, learner)
     timing = derive_timing(scenario, plan, sensors, relays.count, learner, partition)
     routes = build_carrier_routes(scenario, plan, timing, learner)
     world = World(
@@ -104,6 +104,13 @@ def build_world(
     return world
 
 
+def _build_timed_sensors(scenario: Scenario, relays: Relays, learner: Learner) -> Sensors:
+    """A step's time can follow from its arithmetic, which only the learner knows."""
+    step_times_s = [costs.step_s for costs in learner.sensor_costs]
+    flop_counts = [costs.step_flop_count for costs in learner.sensor_costs]
+    return build_sensors(scenario, relays, step_times_s, flop_counts)
+
+
 def _resolve_staleness(
     world: World, create_learner: Callable[[Scenario, Dataset, Partition], Learner]
 ) -> World:
@@ -121,7 +128,7 @@ def _add_phases(world: World) -> World:
     initial_tensors = world.learner.parse_initial_tensors()
     for scenario in world.scenario.list_phases():
         learner = build_learner(scenario, world.dataset, world.partition, None, initial_tensors)
-        sensors = build_sensors(scenario, world.relays, learner.sensor_step_s)
+        sensors = _build_timed_sensors(scenario, world.relays, learner)
         timing = derive_timing(
             scenario, world.plan, sensors, world.relays.count, learner, world.partition
         )

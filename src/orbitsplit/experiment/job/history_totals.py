@@ -25,6 +25,7 @@ _RELAY_TYPES = (
     events.ContributionAcknowledged,
     events.TrainingStarted,
     events.TrainingFinished,
+    events.TrainingComputed,
 )
 
 TrafficKey = tuple[str, str]  # a tier and a kind
@@ -43,6 +44,8 @@ class HistoryTotals:
         self.reason_counts: Counter[tuple[type, str]] = Counter()
         self.upload_counts: Counter[str] = Counter()  # complete, and accepted
         self.training_times_us: Counter[int] = Counter()  # by relay
+        # A row for each result of a job with sensor types: its `hash_result`, then each type's clips
+        self.type_results: list[NDArray[np.int64]] = []
 
     def add_logs(
         self, logs: Iterable[Iterable[FrameBatch]], crashes_us: dict[int, list[int]]
@@ -69,6 +72,7 @@ class HistoryTotals:
                     self._add_traffic(store)
                     store, held_count = RowStore(), 0
             self._add_uploads(relay_rows)
+            self._add_type_results(relay_rows[events.TrainingComputed])
             self._add_trainings(relay_rows, crashes_us)
         self._add_traffic(store)
 
@@ -80,6 +84,7 @@ class HistoryTotals:
         self.reason_counts.update(other.reason_counts)
         self.upload_counts.update(other.upload_counts)
         self.training_times_us.update(other.training_times_us)
+        self.type_results += other.type_results
 
     def accumulate_bytes(self, keys: Iterable[TrafficKey]) -> list[int]:
         """Return the bytes of `keys` that had been sent at each of the times."""
@@ -127,6 +132,15 @@ class HistoryTotals:
         accepted = uploaded.intersection(map(get_key, rows[events.ContributionAcknowledged]))
         self.upload_counts.update(complete=len(uploaded), accepted=len(accepted))
 
+    def _add_type_results(self, rows: list[events.TrainingComputed]) -> None:
+        results = [
+            [hash_result(row.relay, row.base_version, sum(counts), row.payload_digest), *counts]
+            for row in rows
+            if isinstance(counts := row.type_clip_counts, list)
+        ]
+        if results:
+            self.type_results.append(np.array(results, np.int64))
+
     def _add_trainings(
         self, rows: defaultdict[type, list[Any]], crashes_us: dict[int, list[int]]
     ) -> None:
@@ -144,6 +158,11 @@ class HistoryTotals:
                 times_us = ends_us[start.relay]
                 finish_us = times_us[bisect.bisect_right(times_us, start.time_us)]
                 self.training_times_us[start.relay] += finish_us - start.time_us
+
+
+def hash_result(relay: int, base_version: int, clip_count: int, payload_digest: bytes) -> int:
+    """Return 64 bits that identify a training's result. A hash of integers depends on no seed."""
+    return hash((relay, base_version, clip_count, int.from_bytes(payload_digest)))
 
 
 @collect_garbage_rarely()

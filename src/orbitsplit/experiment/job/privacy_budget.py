@@ -59,9 +59,11 @@ def compute_release_limit(world: World) -> int:
     if stop.max_time_s is None or scenario.before_fork:
         return stop.max_versions
     end_us = to_microseconds(stop.max_time_s)
-    period_us = compute_step_durations(
-        scenario, world.learner, float(sensors.kbit_s.max()), int(sensors.step_us.min()), 0
-    ).first_us
+    fastest = float(sensors.kbit_s.max()), int(sensors.step_us.min())
+    period_us = min(
+        compute_step_durations(scenario, world.learner, type_index, *fastest, 0).first_us
+        for type_index in range(len(world.learner.sensor_costs))
+    )
     if end_us < stop.max_versions * timing.round_us and _has_full_rounds(world, end_us):
         period_us = max(period_us, timing.round_us)
     return min(stop.max_versions, end_us // period_us + 1)

@@ -17,7 +17,7 @@ DIGESTS_KEY = "resolved_inputs"
 _COMPARED_KEYS = (
     *("satellite_count", "relay_count", "sensor_count", "region_names", "relay_regions"),
     *("relay_sensor_counts", "sensors_without_clips", "sensor_duty_cycles_us", "class_names"),
-    "station_antenna_counts",
+    *("station_antenna_counts", "sensor_type_indices"),
 )
 _ANGLE_KEYS = (
     *("relay_latitudes_deg", "relay_longitudes_deg"),

@@ -18,6 +18,7 @@ from orbitsplit.experiment.job.evaluator import Evaluator
 from orbitsplit.experiment.job.history_totals import list_uploaded_bytes, sum_history
 from orbitsplit.experiment.job.metrics_file import MetricsFile
 from orbitsplit.experiment.job.privacy_budget import compute_budget, count_releases
+from orbitsplit.experiment.job.sensor_types import summarize_types
 from orbitsplit.experiment.job.stop_rule import StopRule
 from orbitsplit.experiment.job.tensorboard import open_metric_writer
 from orbitsplit.learning.learner import Evaluation
@@ -211,11 +212,17 @@ class Results:
             down_names = set(map(self._world.node_table.format_name, down_nodes))
             install_frozen_part(self._directory, self._frozen_part, down_names)
 
-    def count_traffic(self) -> tuple[list[int], int]:
-        """Return the bytes uploaded at each commit, and the transmissions. No node is running."""
+    def sum_records(self, stop_us: int) -> dict[str, Any]:
+        """Return the keys of `summary.json` that need a pass over the logs. No node is running."""
+        run, scenario = Run(self._directory), self._world.scenario
         times_us = [to_microseconds(version["time_s"]) for version in self.versions]
-        totals = sum_history(Run(self._directory), times_us, NEVER_US)
-        return list_uploaded_bytes(totals), totals.row_counts[Transmission]
+        totals = sum_history(run, times_us, stop_us)
+        has_types = scenario.sensors.types and scenario.training.scheme != "central"
+        return {
+            "uploaded_byte_counts": list_uploaded_bytes(totals),
+            "transmission_count": totals.row_counts[Transmission],
+            **({"sensor_types": summarize_types(run, totals)} if has_types else {}),
+        }
 
     def list_unmerged_relays(self) -> list[str]:
         """Return those that are in no version up to the final one. Central training uses no relay."""

@@ -18,6 +18,7 @@ from orbitsplit.data.split_samples import sample_splits
 from orbitsplit.data.targets import get_stop_split
 from orbitsplit.experiment.job.resolved_inputs import DIGESTS_KEY, hash_resolved_inputs
 from orbitsplit.experiment.job.results import Results
+from orbitsplit.experiment.job.sensor_types import describe_type_costs, describe_types
 from orbitsplit.experiment.job.training_period import (
     compute_max_commit_gap_s,
     list_depletions,
@@ -26,7 +27,6 @@ from orbitsplit.experiment.job.training_period import (
 from orbitsplit.fleet.stations import load_stations
 from orbitsplit.protocol.context import Environment
 from orbitsplit.protocol.timing import compute_step_durations, describe_round_limit
-from orbitsplit.protocol.training.steps import StepTag, measure_round_messages
 from orbitsplit.protocol.training.stragglers import describe_stragglers
 from orbitsplit.records import events
 from orbitsplit.records.arrivals import ArrivalTable, write_arrivals
@@ -125,6 +125,7 @@ def describe_run(world: World) -> dict[str, Any]:
         ),
         "relay_min_training_durations_s": _list_min_training_durations_s(world),
         **describe_step_costs(world),
+        **describe_types(world),
         "update_byte_count": learner.max_update_byte_count,
         "version_byte_count": learner.version_byte_count,
         DIGESTS_KEY: hash_resolved_inputs(world),
@@ -159,16 +160,9 @@ def describe_stations(world: World) -> dict[str, Any]:
 
 
 def describe_step_costs(world: World) -> dict[str, Any]:
-    versions = (0, *(fork.version for fork in world.scenario.before_fork))  # one of each phase
-    return {
-        "step_message_byte_counts": [
-            measure_round_messages(StepTag(0, version, 0, 0), world)._asdict()
-            for version in versions
-        ],
-        "sensor_step_flop_counts": [
-            world.get_phase(version).learner.count_sensor_step_flops() for version in versions
-        ],
-    }
+    """With sensor types, they are those of the deepest cut."""
+    learner = world.learner
+    return describe_type_costs(world, learner.sensor_costs.index(learner.get_deepest_costs()))
 
 
 def _list_min_training_durations_s(world: World) -> list[float]:
@@ -177,14 +171,17 @@ def _list_min_training_durations_s(world: World) -> list[float]:
     def compute_duration_us(phase: Environment, sensors: slice) -> int:
         has_clips = phase.partition.clip_counts[sensors] > 0
         rates, steps_us = phase.sensors.kbit_s[sensors], phase.sensors.step_us[sensors]
-        traits = zip(steps_us[has_clips].tolist(), rates[has_clips].tolist(), strict=True)
-        durations_us, best_kbit_s = [], 0.0
+        columns = (phase.sensors.type_index[sensors], steps_us, rates)
+        traits = zip(*(column[has_clips].tolist() for column in columns), strict=True)
+        durations_us, best_kbit_s = [], dict[int, float]()  # by type
         clip_counts = phase.partition.clip_counts[sensors][has_clips].tolist()
         step_count = phase.scenario.training.count_steps(min(clip_counts, default=0))
-        for step_us, kbit_s in sorted(set(traits), key=lambda pair: (pair[0], -pair[1])):
-            if kbit_s > best_kbit_s:  # Otherwise an earlier sensor is as fast in both.
-                best_kbit_s = kbit_s
-                durations = compute_step_durations(phase.scenario, phase.learner, kbit_s, step_us)
+        for index, step_us, kbit_s in sorted(set(traits), key=lambda item: (item[1], -item[2])):
+            if kbit_s > best_kbit_s.get(index, 0):  # Otherwise an earlier one is as fast in both.
+                best_kbit_s[index] = kbit_s
+                durations = compute_step_durations(
+                    phase.scenario, phase.learner, index, kbit_s, step_us
+                )
                 durations_us.append(sum(durations.list_durations(step_count)))
         return min(durations_us, default=0)
 
@@ -247,7 +244,9 @@ def summarize_job(
         if is_unplanned_fault(row)
     ]
     # Counted here, in parallel with other jobs, so that a sweep's report reads no history.
-    uploaded_byte_counts, transmission_count = ([], None) if failure else results.count_traffic()
+    totals: dict[str, Any] = {"uploaded_byte_counts": [], "transmission_count": None}
+    if not failure:
+        totals = results.sum_records(stopped.time_us if stopped else end_us)
     return {
         "format_version": FORMAT_VERSION,
         "status": "failed" if failure else "finished" if is_finished else "target_not_reached",
@@ -290,8 +289,7 @@ def summarize_job(
         "simulated_time_s": to_seconds(end_us),
         **results.compute_privacy_budget(),
         "trained_clip_count": sum(version["clip_count"] for version in versions),
-        "uploaded_byte_counts": uploaded_byte_counts,
-        "transmission_count": transmission_count,
+        **totals,
         AVAILABILITY_DIGEST_KEY: results.compute_availability_digest(),
         "pass_window_s": to_seconds(world.timing.pass_window_us),
         "max_commit_gap_s": compute_max_commit_gap_s(

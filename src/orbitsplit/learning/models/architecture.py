@@ -19,6 +19,7 @@ from orbitsplit.learning.models.stages import (
     Chain,
     ConvStage,
     CopyStage,
+    CrossingStage,
     Division,
     LinearStage,
     ReluStage,
@@ -160,14 +161,30 @@ def split_builtin_model(
     )
 
 
+def build_crossing_front(
+    children: list[Child], model: SplitModel, cut: int, crossing_cut: int
+) -> Chain:
+    """Return the front of `model`, which has `cut` children, with a crossing after `crossing_cut`."""
+    frozen_names = model.division.frozen_names if model.division else ()
+    tensors = {key: item for key, item in model.initial_tensors.items() if key not in frozen_names}
+    return _build_chain(children, range(cut), tensors, model.buffer_names, crossing_cut)
+
+
 def _build_chain(
-    children: list[Child], indices: range, tensors: Tensors, buffer_names: Collection[str]
+    children: list[Child],
+    indices: range,
+    tensors: Tensors,
+    buffer_names: Collection[str],
+    crossing_cut: int | None = None,
 ) -> Chain:
     stages: list[Stage] = []
     first_trained_index = min(int(name.split(".")[0]) for name in tensors.keys() - buffer_names)
     frozen_count = 0 if first_trained_index >= indices.start else None
     for index in indices:
         child, input_count = children[index], children[index].input_shape[0]
+        if index == crossing_cut:
+            stages.append(CrossingStage(child.input_shape))
+            frozen_count = len(stages) if index <= first_trained_index else frozen_count
         if child.kind == "block":
             # The last block writes channels first, so that `flatten` needs no stage.
             is_last_block = children[index + 1].kind == "flatten"
@@ -177,11 +194,10 @@ def _build_chain(
             )
             stages.append(ConvStage(child.get_prefix(), block))
         elif child.kind == "linear":
-            linear = kernels.Linear(
-                input_count, child.output_shape[0], has_relu=index + 1 in indices
-            )
+            has_relu = index + 1 in indices and index + 1 != crossing_cut
+            linear = kernels.Linear(input_count, child.output_shape[0], has_relu=has_relu)
             stages.append(LinearStage(child.get_prefix(), linear))
-        elif child.kind == "relu" and index == indices[0]:
+        elif child.kind == "relu" and index in (indices[0], crossing_cut):
             stages.append(ReluStage(input_count))
         frozen_count = len(stages) if index < first_trained_index else frozen_count
     own_tensors = {

@@ -5,6 +5,7 @@ from collections.abc import Collection
 from typing import NamedTuple
 
 from orbitsplit.learning.models.architecture import Child, count_builtin_flops
+from orbitsplit.scenario.sections.learning import Training
 
 
 class CutCost(NamedTuple):
@@ -18,6 +19,15 @@ class CutCost(NamedTuple):
     flop_count: int = 0  # for one clip, forward and backward
     saved_byte_count: int = 0  # that autograd keeps of one batch, besides the clips
     largest_value_count: int = 0  # of a submodule's output for one clip
+
+
+def estimate_memory_bytes(cost: CutCost, training: Training, input_shape: tuple[int, ...]) -> int:
+    """Return what a sensor's training needs: the weights, their gradient and moments, and one batch."""
+    moment_count = bool(training.momentum) if training.optimizer == "sgd" else 2
+    copy_count = 1 + moment_count + bool(training.proximal_coefficient)  # with the gradient
+    batch_count = training.batch_size * (math.prod(input_shape) + cost.largest_value_count)
+    value_count = cost.value_count + copy_count * cost.trained_value_count + batch_count
+    return 4 * value_count + cost.saved_byte_count
 
 
 def list_builtin_cuts(

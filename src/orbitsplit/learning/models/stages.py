@@ -23,6 +23,7 @@ PROBE_CLIP_COUNT = 2  # of a pass that only inspects a model
 EVALUATION_BATCH_SIZE = 64
 # The samples of one array, or of several in order. Shapes are ignored: stages know their own.
 Batch = FloatArray | list[FloatArray]
+Cut = int | str
 
 
 class Stage(Protocol):
@@ -41,6 +42,16 @@ class Stage(Protocol):
 
     def evaluate(self, inputs: Batch, tensors: Tensors) -> FloatArray:
         """Return the output in evaluation mode."""
+
+
+class Crossing(Protocol):
+    """What a sensor's link does to the values that cross its cut in one round."""
+
+    def send_activations(self, values: FloatArray) -> FloatArray:
+        """Return the vector that the relay decodes."""
+
+    def return_gradient(self, values: FloatArray) -> FloatArray:
+        """Return the vector that the sensor decodes."""
 
 
 def concatenate_batch(batch: Batch, sample_shape: Sequence[int]) -> FloatArray:
@@ -176,6 +187,29 @@ class CopyStage:
         return concatenate_batch(inputs, self._shape).copy()
 
 
+@dataclasses.dataclass(frozen=True)
+class CrossingStage:
+    """A cut between two stages of a chain, at values of `shape` for each clip."""
+
+    shape: tuple[int, ...]
+    crossing: Crossing | None = None  # of one session; see `Chain.bind_crossing`
+
+    def forward(self, inputs: Batch, tensors: Tensors, seed: int) -> tuple[FloatArray, Any]:
+        assert self.crossing
+        values = self.crossing.send_activations(concatenate_batch(inputs, ()))
+        return concatenate_batch(values, (math.prod(self.shape),)), None
+
+    def backward(
+        self, context: Any, gradient: Batch, gradients: Tensors, needs_input_gradient: bool
+    ) -> Batch:
+        assert self.crossing
+        values = self.crossing.return_gradient(concatenate_batch(gradient, ()))
+        return concatenate_batch(values, (math.prod(self.shape),))
+
+    def evaluate(self, inputs: Batch, tensors: Tensors) -> FloatArray:
+        raise NotImplementedError("an evaluation crosses no link")
+
+
 class _GradientTable(dict[str, Array]):
     """Records the entries that stages fetch, which are the parameters with a gradient."""
 
@@ -190,6 +224,10 @@ class _GradientTable(dict[str, Array]):
     def get(self, name: str, default: Any = None) -> Any:
         self.fetched_names.add(name)
         return super().get(name, default)
+
+
+def _is_output_read(stages: Sequence[Stage]) -> bool:
+    return not (stages and getattr(stages[-1], "accepts_output_buffer", False))
 
 
 class Chain:
@@ -214,9 +252,7 @@ class Chain:
         self.exposed_names = [
             name for stage in stages for name in getattr(stage, "exposed_names", ())
         ]
-        self.is_output_read_by_backward = not (
-            stages and getattr(stages[-1], "accepts_output_buffer", False)
-        )
+        self.is_output_read_by_backward = _is_output_read(stages)
         parameter_names = [name for name in tensors if name not in buffer_names]
         self.layout = Layout(tensors, sorted(tensors, key=lambda name: name in buffer_names))
         self.parameter_layout = Layout(tensors, parameter_names)
@@ -230,6 +266,25 @@ class Chain:
         chain._frozen_checksums = {
             name: _compute_checksum(tensors[name]) for name in self.exposed_names if name in tensors
         }
+        return chain
+
+    def insert_stage(self, index: int, stage: Stage) -> "Chain":
+        """Return a chain with `stage`, which has no tensors, before the stage at `index`."""
+        chain = copy.copy(self)
+        chain.stages = [*self.stages[:index], stage, *self.stages[index:]]
+        chain.is_output_read_by_backward = _is_output_read(chain.stages)
+        if self._frozen_stage_count is not None and index <= self._frozen_stage_count:
+            chain._frozen_stage_count = self._frozen_stage_count + 1
+        return chain
+
+    def bind_crossing(self, crossing: Crossing) -> "Chain":
+        """Return one session's copy of a chain of `SplitModel.crossing_fronts`."""
+        chain = copy.copy(self)
+        stages: list[Any] = self.stages
+        chain.stages = [
+            dataclasses.replace(stage, crossing=crossing) if hasattr(stage, "crossing") else stage
+            for stage in stages
+        ]
         return chain
 
     def forward(
@@ -367,6 +422,8 @@ class SplitModel:
     untrained_parameter_names: Sequence[str] = ()
     constant_buffer_names: Sequence[str] = ()  # that no step of the check has changed
     flop_counts: tuple[FlopCount, FlopCount] = (FlopCount(), FlopCount())  # of front and back
+    # By sensor type, if a codec applies at different cuts: `front`, with a crossing at the type's cut
+    crossing_fronts: tuple[Chain, ...] = ()
 
     def __post_init__(self) -> None:
         for previous, stage in itertools.pairwise(self.front.stages + self.back.stages):
@@ -380,4 +437,9 @@ class SplitModel:
     def bind_frozen_tensors(self, tensors: Tensors) -> "SplitModel":
         """Return a model that reads its frozen parameters from `tensors`."""
         front, back = (half.bind_frozen_tensors(tensors) for half in (self.front, self.back))
-        return dataclasses.replace(self, front=front, back=back)
+        fronts = tuple(chain.bind_frozen_tensors(tensors) for chain in self.crossing_fronts)
+        return dataclasses.replace(self, front=front, back=back, crossing_fronts=fronts)
+
+    def append_crossing(self) -> Chain:
+        """Return `front` with a crossing at its output."""
+        return self.front.insert_stage(len(self.front.stages), CrossingStage(self.activation_shape))

@@ -27,9 +27,10 @@ from orbitsplit.learning.models.check_cache import CacheEntry
 from orbitsplit.learning.models.check_steps import StepSource
 from orbitsplit.learning.models.flops import FlopCount
 from orbitsplit.learning.models.portability import reject_custom_layers
-from orbitsplit.learning.models.stages import Division, SplitModel
+from orbitsplit.learning.models.stages import Cut, Division, SplitModel
 from orbitsplit.learning.models.torch_bindings import load_state
 from orbitsplit.learning.models.torch_calls import join_layers, preserve_state
+from orbitsplit.learning.models.torch_crossings import build_crossing_fronts
 from orbitsplit.learning.models.torch_cuts import call_model, call_modules
 from orbitsplit.learning.models.torch_freezing import check_frozen_buffers, select_frozen_names
 from orbitsplit.learning.models.torch_model import TracedModel, create_user_module
@@ -71,6 +72,7 @@ def split_user_model(
     class_count: int,
     seed: int,
     load_tensors: Callable[[SplitModel], Tensors] | None,
+    crossing_cuts: tuple[Cut | None, ...] = (),
 ) -> SplitModel:
     """Return the fastest division into stages that trains as the model does in PyTorch.
 
@@ -94,6 +96,9 @@ def split_user_model(
     fields = msgspec.structs.asdict(findings)
     model = dataclasses.replace(traced.split(findings.division, is_guarded=True), **fields)
     check.plan_merged_step(model)
+    if crossing_cuts:  # The cache of a constant front would bypass the crossings.
+        fronts = build_crossing_fronts(traced, model, input_shape, crossing_cuts)
+        model = dataclasses.replace(model, crossing_fronts=fronts, has_constant_front=False)
     return model
 
 

@@ -144,6 +144,7 @@ class FrontStart(NamedTuple):
     seed: int
     buffer: memoryview  # which holds the invitation
     step_count: int | None = None  # if it is known
+    type_index: int = 0  # of the sensor, if that changes its arithmetic
 
 
 class FusedFronts:

@@ -80,6 +80,10 @@ class ModelHalf:
         self._early_statistics, self.step_count = early_statistics, 0
         self._early_values: list[tuple[slice, FloatArray]] = []
 
+    def replace_stages(self, chain: Chain, seed: int) -> None:
+        """Run the stages of `chain`, which has this half's layout."""
+        self._passes = StagedPasses(chain, self.weights, seed)
+
     def forward(self, inputs: Batch, output_buffer: FloatArray | None = None) -> FloatArray:
         """Return the output, possibly in `output_buffer`. `inputs` must stay unchanged until `backward`."""
         if self._pending_step:

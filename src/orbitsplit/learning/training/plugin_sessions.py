@@ -6,12 +6,14 @@ version. An invitation holds the front layers, and then the sensors' parts of th
 
 import dataclasses
 import itertools
+from typing import NamedTuple
 
 import numpy as np
 
 from orbitsplit.learning.codecs import ActivationCodec
 from orbitsplit.learning.layout import Array, Buffer, FloatArray, Layout, Tensors, view_file_tensors
 from orbitsplit.learning.merge.merger import Update
+from orbitsplit.learning.models.stages import SplitModel
 from orbitsplit.learning.plugins.algorithm import EXTRAS_PREFIX, add_prefix
 from orbitsplit.learning.plugins.codecs import PluginActivationCodec, count_encoded_bytes
 from orbitsplit.learning.plugins.instances import find_plugin
@@ -32,6 +34,14 @@ _STEP_METHODS = {"augment_batch", *_BACK_METHODS}
 _RESULT_METHODS = {"correct_change", "compute_extras", "update_relay_state"}
 
 
+class Encoding(NamedTuple):
+    """One batch's activations under the user's codec."""
+
+    shape: tuple[int, ...]
+    byte_count: int
+    is_channels_last: bool
+
+
 class PluginSetup:
     """What the plug-ins' sessions of a job share."""
 
@@ -40,33 +50,37 @@ class PluginSetup:
         self.algorithm = algorithm = setup.merger.algorithm
         self.methods = algorithm.methods if algorithm else frozenset()
         self._codec_factory = find_plugin(scenario, "training.activation_codec_")
-        self._activation_shape = (settings.batch_size, *model.activation_shape)
-        self._is_channels_last = model.has_channels_last_activations
-        self.activation_byte_count = (
-            count_encoded_bytes(self._codec_factory, [self._activation_shape])[0]
-            if self._codec_factory
-            else None
-        )
-        self.sensor_layouts = (
-            algorithm.list_sensor_layouts(model.back.parameter_layout.shapes) if algorithm else []
-        )
+        self._batch_size = settings.batch_size
+        # With crossings, the halves exchange float32 values, which have already passed the codec.
+        self._encoding = None if model.crossing_fronts else self.describe_encoding(model)
+        self.activation_byte_count = self._encoding.byte_count if self._encoding else None
+        self.sensor_layouts = self.list_sensor_layouts(model)
         counts = (layout.value_count for layout in (model.front.layout, *self.sensor_layouts))
         ends = itertools.accumulate(counts, initial=0)
         self.invitation_slices = list(itertools.starmap(slice, itertools.pairwise(ends)))
         self.changes_steps = not self.methods.isdisjoint(_STEP_METHODS)
         self.sends_targets = "augment_batch" in self.methods
 
-    def create_codec(self, seed: int, role: str) -> ActivationCodec | None:
-        if self._codec_factory is None or self.activation_byte_count is None:
+    def list_sensor_layouts(self, model: SplitModel) -> list[Layout]:
+        """Return the parts of the algorithm's state that a sensor with the cut of `model` needs."""
+        back_names = model.back.parameter_layout.shapes
+        return self.algorithm.list_sensor_layouts(back_names) if self.algorithm else []
+
+    def describe_encoding(self, model: SplitModel) -> Encoding | None:
+        """Return that of the activations of `model`, or None without the user's codec."""
+        if self._codec_factory is None:
             return None
-        return PluginActivationCodec(
-            self._codec_factory,
-            seed,
-            self._activation_shape,
-            self.activation_byte_count,
-            self._is_channels_last,
-            role,
-        )
+        shape = (self._batch_size, *model.activation_shape)
+        byte_count = count_encoded_bytes(self._codec_factory, [shape])[0]
+        return Encoding(shape, byte_count, model.has_channels_last_activations)
+
+    def create_codec(
+        self, seed: int, role: str, encoding: Encoding | None = None
+    ) -> ActivationCodec | None:
+        """`encoding` defaults to that between the halves."""
+        if self._codec_factory is None or (encoding := encoding or self._encoding) is None:
+            return None
+        return PluginActivationCodec(self._codec_factory, seed, *encoding, role)
 
 
 def _get_position(plan: RoundPlan | None, step_count: float) -> tuple[int, int, float]:

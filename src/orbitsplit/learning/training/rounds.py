@@ -60,10 +60,10 @@ class StagedFronts:
 
     def start_fronts(self, starts: list[FrontStart]) -> list[Any]:
         layout, pairs = self._layout, []
-        for clip_indices, seed, buffer, step_count in starts:
+        for clip_indices, seed, buffer, step_count, type_index in starts:
             invitation = buffer[layout.invitation]
             session = self._learner.create_front(
-                invitation, clip_indices, seed, self._plan, step_count or 1
+                invitation, clip_indices, seed, self._plan, step_count or 1, type_index
             )
             session.undrawn_step_count = step_count or 0
             session.offer_buffer(buffer[layout.activations])
@@ -115,9 +115,14 @@ class SensorRounds:
         get_clip_indices = self._learner.partition.get_clip_indices
         step_counts = self._plan.count_sensor_steps() if self._plan else dict[int, int]()
         time_us = self._plan.invited_us if self._plan else NEVER_US
+        type_indices = self._learner.crossing_types
         starts = [
             FrontStart(
-                get_clip_indices(sensor, time_us), seed, buffers[sensor], step_counts.get(sensor)
+                get_clip_indices(sensor, time_us),
+                seed,
+                buffers[sensor],
+                step_counts.get(sensor),
+                0 if type_indices is None else type_indices.item(sensor),
             )
             for sensor, seed in seeds.items()
         ]

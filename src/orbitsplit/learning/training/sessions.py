@@ -35,7 +35,7 @@ from orbitsplit.learning.local_tensors import LocalTensors
 from orbitsplit.learning.merge.buffers import STATISTIC_SUFFIXES, compute_round_share
 from orbitsplit.learning.merge.merger import Merger, Update
 from orbitsplit.learning.merge.sentinels import FLAG_PREFIX, LargeBuffer
-from orbitsplit.learning.models.stages import Chain, SplitModel
+from orbitsplit.learning.models.stages import Chain, Crossing, SplitModel
 from orbitsplit.learning.remainders import add_remainders, get_exact_value
 from orbitsplit.learning.training import fused
 from orbitsplit.learning.training.halves import EarlyStatistics, ModelHalf
@@ -138,6 +138,11 @@ class FrontSession:
         self._max_queued_count = max(QUEUED_VALUE_COUNT // batch_value_count, 1)
         self.undrawn_step_count = 0  # if it is known
         self._output_buffer: FloatArray | None = None  # for the next activations
+
+    def insert_crossing(self, type_index: int, crossing: Crossing, seed: int) -> None:
+        """Apply `crossing` at the cut of the sensor's type, which may precede the front's output."""
+        chain = self._setup.model.crossing_fronts[type_index]
+        self._half.replace_stages(chain.bind_crossing(crossing), seed)
 
     def offer_buffer(self, buffer: memoryview) -> None:
         """Let the next `forward` write its activations there, if they need no encoding."""

@@ -18,8 +18,8 @@ from orbitsplit.protocol.training.effects import TrainingEffects
 from orbitsplit.protocol.training.round_costs import (
     RoundCosts,
     compute_radio_nj,
-    compute_round_costs,
     is_short,
+    list_round_costs,
 )
 from orbitsplit.protocol.training.sensor import Sensor, deliver_message
 from orbitsplit.protocol.training.steps import (
@@ -54,18 +54,19 @@ class Batteries:
         self._periods: dict[int, int] = {}  # likewise: the charge periods that this includes
         self._depleted: set[int] = set()
         self._applied_row_count = 0  # of `effects.history`
-        self._costs = (0, compute_round_costs(environment, 0))  # of the last base version
+        self._costs = (0, list_round_costs(environment, 0))  # of the last base version
 
     def apply_history(self, rows: Iterable[Row]) -> None:
         energy, get_costs = self._environment.scenario.energy, self._get_costs
-        deficits_nj, periods, has_flows = self._deficits_nj, self._periods, energy.has_flows()
+        deficits_nj, periods = self._deficits_nj, self._periods
+        has_flows = self._environment.power.has_flows
         for row in rows:
             if isinstance(row, StepSent):
-                costs = get_costs(row.base_version)
+                costs = get_costs(row.base_version, row.sensor)
                 cost_nj = costs.compute_nj + costs.activations_nj
                 cost_nj += 0 if row.step else costs.invitation_nj
             elif isinstance(row, StepApplied):
-                costs = get_costs(row.base_version)
+                costs = get_costs(row.base_version, row.sensor)
                 phase = self._environment.get_phase(row.base_version)
                 is_last = (
                     not phase.scenario.has_varying_steps()
@@ -73,11 +74,11 @@ class Batteries:
                 )
                 cost_nj = costs.gradient_nj + (costs.front_weights_nj if is_last else 0)
             elif isinstance(row, FrontReturned):
-                cost_nj = get_costs(row.base_version).front_weights_nj
+                cost_nj = get_costs(row.base_version, row.sensor).front_weights_nj
             elif isinstance(row, FramesRepeated):
                 cost_nj = compute_radio_nj(energy, row.received_byte_count, row.sent_byte_count)
             elif isinstance(row, ActivationsUnsent):
-                cost_nj = -get_costs(row.base_version).activations_nj
+                cost_nj = -get_costs(row.base_version, row.sensor).activations_nj
                 cost_nj -= compute_radio_nj(energy, 0, row.repeated_byte_count)
             else:
                 if isinstance(row, BatteryDepleted):
@@ -134,13 +135,13 @@ class Batteries:
     ) -> list[int]:
         """Return those of `sensors` that cannot pay for the round of `tag`, with its repeated frames."""
         self._apply_new_rows()
-        costs, short_sensors = self._get_costs(tag.base_version), []
+        short_sensors = []
         phase, power = self._environment.get_phase(tag.base_version), self._environment.power
         front_index = get_message_index(FrontWeights({}, tag), self._environment)
         for sensor in sensors:
             step_count = phase.get_step_count(sensor, tag.invited_us)
-            cost_nj = costs.compute_required_nj(step_count)
-            if (counts := repeated_bytes.get(sensor)) and not power.has_panels:
+            cost_nj = self._get_costs(tag.base_version, sensor).compute_required_nj(step_count)
+            if (counts := repeated_bytes.get(sensor)) and not power.has_panel.item(sensor):
                 for step in range(step_count + 1):
                     reply_index = front_index if step == step_count else 2 * step + 1
                     byte_counts = counts.get(2 * step, 0), counts.get(reply_index, 0)
@@ -153,10 +154,10 @@ class Batteries:
                 short_sensors.append(sensor)
         return short_sensors
 
-    def _get_costs(self, base_version: int) -> RoundCosts:
+    def _get_costs(self, base_version: int, sensor: int) -> RoundCosts:
         if base_version != self._costs[0]:
-            self._costs = (base_version, compute_round_costs(self._environment, base_version))
-        return self._costs[1]
+            self._costs = (base_version, list_round_costs(self._environment, base_version))
+        return self._costs[1][self._environment.sensors.type_index.item(sensor)]
 
     def _apply_new_rows(self) -> None:
         history = self._effects.history
@@ -174,7 +175,7 @@ class Batteries:
         """Return the remaining fraction of the charge. Without a panel, only a depleted one has 0."""
         power = self._environment.power
         level = 1 - self._compute_deficit_nj(sensor, time_us) / power.capacities_nj.item(sensor)
-        if power.has_panels:
+        if power.has_panel.item(sensor):
             return level
         return 0.0 if sensor in self._depleted else max(level, sys.float_info.min)
 
@@ -187,8 +188,8 @@ class Batteries:
     ) -> list[int]:
         """Return the result of `list_short_sensors`."""
         short_sensors = self.list_short_sensors(sensors, times_us, tag, repeated_bytes)
-        for sensor in () if self._environment.power.has_panels else short_sensors:
-            if sensor not in self._depleted:
+        for sensor in short_sensors:
+            if not (sensor in self._depleted or self._environment.power.has_panel.item(sensor)):
                 self._depleted.add(sensor)
                 self._effects.history.append(BatteryDepleted(times_us[sensor], sensor))
         return short_sensors

@@ -7,7 +7,7 @@ sensor then declines its invitation, with a new report.
 from collections.abc import Mapping
 
 from orbitsplit.protocol.context import Environment
-from orbitsplit.protocol.training.round_costs import compute_round_costs, is_short
+from orbitsplit.protocol.training.round_costs import is_short, list_round_costs
 from orbitsplit.records.events import BatteriesReported
 
 SHORTFALL_TOLERANCE = 0.001  # for the rounding of the charges
@@ -45,23 +45,26 @@ class BatteryReports:
         `now_us` never falls between calls.
         """
         environment = self._environment
-        if not environment.scenario.energy.has_flows():
+        if not environment.scenario.has_energy_flows():
             return self._levels
         phase, power, forecasts = (
             environment.get_phase(base_version),
             environment.power,
             self._forecasts,
         )
-        costs, end = compute_round_costs(environment, base_version), power.get_period(now_us)
-        required_nj, levels = costs.compute_required_nj(phase.get_step_count(0, now_us)), {}
-        shortfalls_nj = []
+        costs, end = list_round_costs(environment, base_version), power.get_period(now_us)
+        step_count, get_type_index = phase.get_step_count(0, now_us), phase.sensors.type_index.item
+        usual_nj = [item.compute_required_nj(step_count) for item in costs]  # by type
+        levels, shortfalls_nj = {}, []
         for sensor in environment.mobility.list_attached(self._relay, now_us):
             period, deficit_nj = forecasts.get(sensor, (0, 0.0))
             if period < end:
                 deficit_nj = power.settle_deficit_nj(sensor, deficit_nj, period, end)
                 forecasts[sensor] = (end, deficit_nj)
+            required_nj = usual_nj[type_index := get_type_index(sensor)]
             if phase.scenario.training.local_epochs:
-                required_nj = costs.compute_required_nj(phase.get_step_count(sensor, now_us))
+                step_count = phase.get_step_count(sensor, now_us)
+                required_nj = costs[type_index].compute_required_nj(step_count)
             capacity_nj = power.capacities_nj.item(sensor)
             can_pay = not is_short(deficit_nj, capacity_nj, required_nj)
             levels[sensor] = 1 - deficit_nj / capacity_nj if can_pay else 0.0

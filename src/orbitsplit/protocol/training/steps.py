@@ -90,7 +90,7 @@ class ScheduleReply(StepMessage, frozen=True):
 
 
 class MessageSizes(NamedTuple):
-    """The bytes of each message of a round, on each sensor's link."""
+    """The bytes of each message of a round, on the link of one type of sensor."""
 
     invitation: int
     activations: int
@@ -127,22 +127,28 @@ def get_message_index(message: StepMessage, environment: Environment) -> int:
     return 2 * step_count + (1 if kind is FrontWeights else 2 + tag.step)
 
 
-def measure_step_message(message: StepMessage, environment: Environment) -> int:
-    """Return the bytes that `message` occupies on each sensor's link."""
-    kind, learner = type(message), environment.get_phase(message.tag.base_version).learner
-    if kind is Gradient or kind is Activations:
-        label_byte_count = learner.link_label_byte_count if kind is Activations else 0
-        return STEP_HEADER_BYTES + learner.activation_byte_count + label_byte_count
-    if kind is Invitation:
-        return STEP_HEADER_BYTES + learner.invitation_byte_count
-    return STEP_HEADER_BYTES + (0 if kind is StepRefusal else learner.front_byte_count)
+def measure_request(message: Invitation | Gradient, phase: Environment) -> int:
+    """Return the bytes that `message` occupies on the links of all its sensors."""
+    costs, is_invitation = phase.learner.sensor_costs, isinstance(message, Invitation)
+    sizes = [
+        item.invitation_byte_count if is_invitation else item.activation_byte_count
+        for item in costs
+    ]
+    if len(sizes) == 1:
+        return len(message.attachments) * (STEP_HEADER_BYTES + sizes[0])
+    type_indices = map(phase.sensors.type_index.item, message.attachments)
+    return sum([STEP_HEADER_BYTES + sizes[index] for index in type_indices])
 
 
-def measure_round_messages(tag: StepTag, environment: Environment) -> MessageSizes:
-    messages = (
-        Invitation({}, tag, b"", 0, 0),
-        Activations({}, tag),
-        Gradient({}, tag),
-        FrontWeights({}, tag),
-    )
-    return MessageSizes(*[measure_step_message(message, environment) for message in messages])
+def measure_round_messages(environment: Environment, base_version: int) -> list[MessageSizes]:
+    """Return the sizes by sensor type."""
+    learner = environment.get_phase(base_version).learner
+    return [
+        MessageSizes(
+            STEP_HEADER_BYTES + costs.invitation_byte_count,
+            STEP_HEADER_BYTES + costs.activation_byte_count + learner.link_label_byte_count,
+            STEP_HEADER_BYTES + costs.activation_byte_count,
+            STEP_HEADER_BYTES + costs.front_byte_count,
+        )
+        for costs in learner.sensor_costs
+    ]

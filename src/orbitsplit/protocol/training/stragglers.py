@@ -15,7 +15,7 @@ import numpy as np
 
 from orbitsplit.protocol.context import Environment
 from orbitsplit.protocol.round_deadline import RoundDeadline
-from orbitsplit.protocol.timing import STEP_TIMEOUT_FACTOR, compute_step_durations
+from orbitsplit.protocol.timing import STEP_TIMEOUT_FACTOR
 from orbitsplit.units import NEVER_US
 
 MAX_NAMED_SENSOR_COUNT = 5
@@ -25,11 +25,10 @@ Durations = dict[int, list[int]]  # by sensor: of its own steps, then of its fro
 
 
 def list_planned_durations(phase: Environment, sensors: Iterable[int], now_us: int) -> Durations:
-    traits, scenario = phase.sensors, phase.scenario
     return {
-        sensor: compute_step_durations(
-            scenario, phase.learner, traits.kbit_s.item(sensor), traits.step_us.item(sensor)
-        ).list_durations(phase.get_step_count(sensor, now_us))
+        sensor: phase.compute_sensor_durations(sensor).list_durations(
+            phase.get_step_count(sensor, now_us)
+        )
         for sensor in sensors
     }
 

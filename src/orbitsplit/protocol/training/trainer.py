@@ -14,7 +14,11 @@ from orbitsplit.learning.training.plan import RoundPlan
 from orbitsplit.protocol.context import AdoptedVersion, Environment
 from orbitsplit.protocol.policies import create_generator
 from orbitsplit.protocol.round_deadline import RoundDeadline
-from orbitsplit.protocol.timing import compute_step_durations, compute_step_timeout_us
+from orbitsplit.protocol.timing import (
+    combine_durations,
+    compute_step_durations,
+    compute_step_timeout_us,
+)
 from orbitsplit.protocol.training import stragglers
 from orbitsplit.protocol.training.battery_reports import BatteryReports
 from orbitsplit.protocol.training.effects import TrainingEffects
@@ -33,7 +37,7 @@ from orbitsplit.protocol.training.steps import (
     StepRefusal,
     StepTag,
     ToSensor,
-    measure_step_message,
+    measure_request,
 )
 from orbitsplit.protocol.training.wakes import find_invitation_times
 from orbitsplit.records.events import (
@@ -48,7 +52,6 @@ from orbitsplit.units import NEVER_US, to_microseconds
 SEED_MULTIPLIER = 0x9E3779B97F4A7C15
 MAX_STRAGGLER_FACTOR = 4  # of a step's duration, against its timeout or its first reply
 COMMON_SLOWDOWN_SENSOR_COUNT = 3  # If this many links are slow, the others probably are too.
-_Traits = tuple[float, int, int]  # a sensor's kbit/s, step time and step count
 
 
 class TrainingResult(NamedTuple):
@@ -114,6 +117,7 @@ class Trainer:
         self._tried_sensors: set[int] = set()  # invited in a usable wake since such a round
         self.timeout_us = NEVER_US
         self.clip_count = 0  # of the last round that ended
+        self.type_clip_counts: list[int] = []  # likewise, by sensor type if the job has types
         self.plan: RoundPlan | None = None  # of that round, until its arithmetic is done
         self.batteries = BatteryReports(environment, relay)
         self.effects = TrainingEffects()
@@ -162,7 +166,7 @@ class Trainer:
 
     def find_earliest_end_us(self, sensors: list[int]) -> int:
         """Return that of the round that has just invited `sensors`, as long as one link stays open."""
-        fastest_us = self._list_durations(*self._find_extremes(sensors)[1])
+        fastest_us = self._list_extreme_durations(sensors, is_slowest=False)
         if self._round and self._round.step_limits:
             return self._invited_us + fastest_us[0]
         timeout_us = compute_step_timeout_us(self._get_phase().scenario, fastest_us[0])
@@ -482,9 +486,15 @@ class Trainer:
         weights = {
             sensor: counts[sensor] * training.batch_size for sensor in current.fronts or counts
         }
-        self.plan, self.clip_count = None, sum(counts.values()) * training.batch_size
-        if training.scheme == "splitfed_v1":  # Only the copies of `weights` are averaged.
-            self.clip_count = sum(weights.values())
+        # Under SplitFed V1, only the copies of `weights` are averaged.
+        counted = weights if training.scheme == "splitfed_v1" else counts
+        self.plan = None
+        self.clip_count = sum(map(counts.__getitem__, counted)) * training.batch_size
+        if types := self._environment.scenario.sensors.types:
+            self.type_clip_counts = [0] * len(types)
+            for sensor in counted:
+                type_index = self._environment.sensors.type_index.item(sensor)
+                self.type_clip_counts[type_index] += counts[sensor] * training.batch_size
         if counts:
             self.plan = RoundPlan(
                 self._relay,
@@ -515,9 +525,10 @@ class Trainer:
         if unused and isinstance(message, Activations):
             self.effects.sends.append((0, StepRefusal(unused, message.tag, reason)))
 
-    def _send_message(self, current: TrainingRound, compute_us: int, message: ToSensor) -> None:
-        byte_count = measure_step_message(message, self._get_phase())
-        current.sent_byte_count += len(message.attachments) * byte_count
+    def _send_message(
+        self, current: TrainingRound, compute_us: int, message: Invitation | Gradient
+    ) -> None:
+        current.sent_byte_count += measure_request(message, self._get_phase())
         self.effects.sends.append((compute_us, message))
 
     def _get_phase(self) -> Environment:
@@ -530,31 +541,33 @@ class Trainer:
         return self.batteries.estimate_levels(now_us, self._base_version)
 
     def _list_timeouts(self, sensors: list[int]) -> list[int]:
-        slowest, fastest = self._find_extremes(sensors)
-        return self._convert_to_timeouts(self._list_durations(*slowest, fastest[2]))
-
-    def _convert_to_timeouts(self, durations_us: list[int]) -> list[int]:
         scenario = self._environment.scenario
+        durations_us = self._list_extreme_durations(sensors, is_slowest=True)
         return [compute_step_timeout_us(scenario, duration_us) for duration_us in durations_us]
 
-    def _find_extremes(self, sensors: list[int]) -> tuple[_Traits, _Traits]:
-        """Return the slowest traits among `sensors`, and then the fastest."""
-        phase = self._get_phase()
-        rates_kbit_s = set(map(phase.sensors.kbit_s.item, sensors))
-        steps_us = set(map(phase.sensors.step_us.item, sensors))
-        counted = sensors if phase.scenario.training.local_epochs else sensors[:1]
+    def _list_extreme_durations(self, sensors: list[int], is_slowest: bool) -> list[int]:
+        """Return an upper bound of each exchange with `sensors` if `is_slowest`, or else a lower one."""
+        phase, groups = self._get_phase(), {0: sensors}
+        scenario, traits = phase.scenario, phase.sensors
+        if scenario.sensors.types:
+            groups = {}
+            for sensor in sensors:
+                groups.setdefault(traits.type_index.item(sensor), []).append(sensor)
+        select_time, select_rate = (max, min) if is_slowest else (min, max)
+        durations = [
+            compute_step_durations(
+                scenario,
+                phase.learner,
+                type_index,
+                select_rate(map(traits.kbit_s.item, group)),
+                select_time(map(traits.step_us.item, group)),
+            )
+            for type_index, group in groups.items()
+        ]
+        counted = sensors if scenario.training.local_epochs else sensors[:1]
         step_counts = set(map(self._get_step_count, counted))
-        return (
-            (min(rates_kbit_s), max(steps_us), max(step_counts)),
-            (max(rates_kbit_s), min(steps_us), min(step_counts)),
-        )
-
-    def _list_durations(
-        self, kbit_s: float, step_us: int, step_count: int, min_step_count: int | None = None
-    ) -> list[int]:
-        phase = self._get_phase()
-        durations = compute_step_durations(phase.scenario, phase.learner, kbit_s, step_us)
-        return durations.list_durations(step_count, min_step_count)
+        extreme = combine_durations(select_time, durations)
+        return extreme.list_durations(select_time(step_counts), min(step_counts))
 
 
 def derive_seed(seed: int, sensor: int, invited_us: int) -> int:

@@ -7,7 +7,7 @@ same usable wake in every period. See journal/bugs/missed-brief-wakes.md.
 from collections.abc import Iterable
 
 from orbitsplit.protocol.context import Environment
-from orbitsplit.protocol.timing import compute_step_durations, compute_step_timeout_us
+from orbitsplit.protocol.timing import compute_step_timeout_us
 from orbitsplit.units import NEVER_US, round_up
 
 
@@ -16,7 +16,7 @@ def find_next_attempt_us(
 ) -> int:
     """Return when a sensor of `relay` first wakes, gets a clip or gains `shortfall_nj` after `since_us`."""
     traits, partition, times_us = environment.sensors, environment.partition, [NEVER_US]
-    has_panels = environment.scenario.energy.has_flows() and environment.power.has_panels
+    has_panels = environment.scenario.has_energy_flows() and environment.power.has_panels
     if not (traits.has_duty_cycle or has_panels or partition.times_us is not None):
         return NEVER_US
     sensors = environment.mobility.list_attached(relay, now_us)
@@ -37,10 +37,7 @@ def find_invitation_times(
     """
     traits, scenario, times_us = phase.sensors, phase.scenario, {}
     for sensor in sensors:
-        kbit_s, step_us = traits.kbit_s.item(sensor), traits.step_us.item(sensor)
-        first_us = compute_step_durations(
-            scenario, phase.learner, kbit_s, step_us, latency_us
-        ).first_us
+        first_us = phase.compute_sensor_durations(sensor, latency_us).first_us
         if first_us > compute_step_timeout_us(scenario, first_us):
             continue
         wake_us = traits.find_next_wake_us(sensor, now_us)

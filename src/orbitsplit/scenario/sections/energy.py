@@ -53,7 +53,3 @@ class Energy(Section):
             description="A sensor stops once its [battery](seasons.md#batteries) cannot pay for another round."
         ),
     ] = False
-
-    def has_flows(self) -> bool:
-        """Return whether a battery's charge also changes between rounds."""
-        return self.deplete_batteries and bool(self.idle_mw or self.solar_mw)

@@ -1,13 +1,54 @@
 """The `[sensors]` and `[mobility]` tables."""
 
+import math
 from typing import Annotated
 
 from msgspec import Meta
 
-from orbitsplit.scenario.sections.base import Section
+from orbitsplit.scenario.sections.base import Fraction, PositiveInteger, Section
+from orbitsplit.scenario.sections.energy import MAX_BATTERY_WH
+from orbitsplit.scenario.sections.network import MIN_KBIT_S
+from orbitsplit.tables.names import normalize_name
 
 MAX_DURATION_S = 1e9
 UNLIMITED_DISTANCE_KM = 40_000.0  # more than between any two points of the Earth
+MAX_TYPE_COUNT = 64
+FRACTION_TOLERANCE = 1e-6  # of the sum of the types' fractions
+
+
+class SensorType(Section):
+    """One [type of sensor](sensor-types.md). An absent key has the value of the region or the fleet."""
+
+    name: Annotated[str, Meta(description="Required. Results and `sensors.path` use it.")] = ""
+    fraction: Annotated[
+        Fraction | None,
+        Meta(
+            description="Of each relay's sensors, by largest remainder. Omit it if `sensors.path` has a column `type`."
+        ),
+    ] = None
+    cut: Annotated[
+        Annotated[int, Meta(ge=0)] | str | None, Meta(description="Replaces `model.cut`.")
+    ] = None
+    mflop_s: Annotated[
+        Annotated[float, Meta(ge=1e-6)] | None,
+        Meta(description="Replaces `training.sensor_mflop_s` and `training.sensor_step_s`."),
+    ] = None
+    kbit_s: Annotated[
+        Annotated[float, Meta(ge=MIN_KBIT_S, le=1e9)] | None,
+        Meta(description="Replaces the home relay's `sensor_kbit_s`."),
+    ] = None
+    battery_wh: Annotated[
+        Annotated[float, Meta(gt=0, le=MAX_BATTERY_WH)] | None,
+        Meta(description="Replaces `energy.battery_wh`."),
+    ] = None
+    solar_mw: Annotated[
+        Annotated[float, Meta(ge=0, le=1e9)] | None,
+        Meta(description="Replaces `energy.solar_mw`. 0 is no panel."),
+    ] = None
+    memory_bytes: Annotated[
+        PositiveInteger | None,
+        Meta(description="A cut whose training needs more is refused. Absent: no limit."),
+    ] = None
 
 
 class SensorTraits(Section):
@@ -15,11 +56,19 @@ class SensorTraits(Section):
 
     step_time_sigma: Annotated[
         float,
-        Meta(ge=0, le=3, description="Log-normal spread around `training.sensor_step_s`."),
+        Meta(
+            ge=0,
+            le=3,
+            description="Log-normal spread around the step time of the type or the fleet.",
+        ),
     ] = 0.0
     rate_sigma: Annotated[
         float,
-        Meta(ge=0, le=3, description="Log-normal spread around the home relay's `sensor_kbit_s`."),
+        Meta(
+            ge=0,
+            le=3,
+            description="Log-normal spread around the rate of the type or the home relay.",
+        ),
     ] = 0.0
     awake_fraction: Annotated[
         float,
@@ -32,10 +81,38 @@ class SensorTraits(Section):
     path: Annotated[
         str | None,
         Meta(
-            description="CSV `sensor` and any of `sensor_step_s`, `sensor_kbit_s`, "
+            description="CSV `sensor` and any of `type`, `sensor_mflop_s`, `sensor_step_s`, `sensor_kbit_s`, "
             "`awake_fraction`, `duty_period_s`, `wake_time_s`, `battery_wh`. Blank cells keep generated values."
         ),
     ] = None
+    types: tuple[SensorType, ...] | None = None
+
+    def __post_init__(self) -> None:
+        types = self.types or ()
+        names = [normalize_name(item.name.strip()) for item in types]
+        if len(types) > MAX_TYPE_COUNT:
+            raise ValueError(f"types has {len(types)} entries; the limit is {MAX_TYPE_COUNT}")
+        for index, name in enumerate(names):
+            if not name:
+                raise ValueError(f"types[{index}] requires a name")
+            if name in names[:index]:
+                raise ValueError(f"types[{index}] repeats the name {types[index].name!r}")
+        fractions = [item.fraction for item in types if item.fraction is not None]
+        if len(fractions) < len(types) and (fractions or (len(types) > 1 and not self.path)):
+            index = next(index for index, item in enumerate(types) if item.fraction is None)
+            raise ValueError(
+                f"types[{index}] has no fraction; give every type one, or else none and "
+                "sensors.path with a column `type`"
+            )
+        if fractions and abs(math.fsum(fractions) - 1) > FRACTION_TOLERANCE:
+            raise ValueError(
+                f"types: each type's fraction must add up to 1, but "
+                f"{' + '.join(f'{item:.10g}' for item in fractions)} = {math.fsum(fractions):.10g}"
+            )
+
+    def list_types(self) -> tuple[SensorType, ...]:
+        """A fleet without types has a single one, whose keys are all absent."""
+        return self.types or (SensorType(),)
 
 
 class Mobility(Section):

@@ -23,7 +23,7 @@ from orbitsplit.contacts.rows import (
 )
 from orbitsplit.fleet.geodesy import FloatArray
 from orbitsplit.learning.training.work import estimate_round_steps
-from orbitsplit.protocol.timing import compute_step_durations
+from orbitsplit.protocol.timing import estimate_durations
 from orbitsplit.simulation.world import World
 from orbitsplit.units import SECOND_US, to_seconds
 from orbitsplit.verify.cycle import CycleCosts, compute_cycle_costs, compute_loss_factor
@@ -118,19 +118,17 @@ def _compute_relay_loss_factor(world: World, relay: int) -> float:
 def _estimate_relay_training_s(world: World, relay: int, is_shortest: bool = False) -> float:
     """Return a training's duration with the relay's median sensor, or else with the fleet's.
 
-    It has the steps of a typical draw or, if `is_shortest`, those of the smallest sensor.
+    It has the steps and the sensor types of a typical draw or, if `is_shortest`, the steps of the
+    smallest sensor.
     """
     sensors, training = world.sensors, world.scenario.training
     own = slice(*np.searchsorted(sensors.home_relay, [relay, relay + 1]))
     clip_counts = world.partition.clip_counts[own]
     if not clip_counts.any():
         return to_seconds(world.timing.training_us)
-    durations = compute_step_durations(
-        world.scenario,
-        world.learner,
-        float(np.median(sensors.kbit_s[own])),
-        int(np.median(sensors.step_us[own])),
-    )
+    is_drawn = world.scenario.sensors.types and not is_shortest
+    tail_fraction = 1 / (training.sensors_per_round + 1) if is_drawn else None
+    durations = estimate_durations(world.scenario, world.learner, sensors, tail_fraction, own)
     step_counts = training.count_steps(clip_counts[clip_counts > 0])
     count = int(step_counts.min()) if is_shortest else estimate_round_steps(training, step_counts)
     return to_seconds(sum(durations.list_durations(count)))

@@ -9,6 +9,7 @@ import time
 from typing import Any
 
 import msgspec
+import numpy as np
 
 from orbitsplit.backends.blob_connection import can_share_blobs
 from orbitsplit.backends.isolation import runs_user_code
@@ -34,7 +35,7 @@ from orbitsplit.experiment.execution.executor import JobSize
 from orbitsplit.experiment.execution.size_prediction import get_dataset_key
 from orbitsplit.experiment.job.live_verification import can_be_long
 from orbitsplit.learning import kernels
-from orbitsplit.protocol.timing import STEP_HEADER_BYTES
+from orbitsplit.protocol.training.steps import MessageSizes, measure_round_messages
 from orbitsplit.simulation.placement import count_default_processes
 from orbitsplit.simulation.world import World
 from orbitsplit.units import format_bytes, to_seconds
@@ -56,11 +57,13 @@ PYTORCH_START_S = 10.0
 
 
 def estimate_traffic(world: World, workload: Workload) -> dict[str, int]:
-    """Return bytes per step, and their mean per version if nothing is lost."""
+    """Return a mean sensor's bytes per step, and the mean per version if nothing is lost."""
     learner, training_count = world.learner, workload.get_version_mean(workload.training_count)
-    gradient_bytes = learner.activation_byte_count + STEP_HEADER_BYTES
-    activation_bytes = gradient_bytes + learner.link_label_byte_count
-    front_bytes = learner.invitation_byte_count + learner.front_byte_count + 2 * STEP_HEADER_BYTES
+    type_counts = np.bincount(world.sensors.type_index, minlength=len(learner.sensor_costs))
+    mean_sizes = np.average(measure_round_messages(world, 0), axis=0, weights=type_counts)
+    sizes = MessageSizes(*map(round, mean_sizes.tolist()))
+    activation_bytes, gradient_bytes = sizes.activations, sizes.gradient
+    front_bytes = sizes.invitation + sizes.front_weights
     step_bytes = workload.step_count * (activation_bytes + gradient_bytes)
     # A gateway refuses a stale payload before its upload, unless it is a carrier.
     merged_count = workload.get_version_mean(workload.merged_count)

@@ -7,7 +7,7 @@ from orbitsplit.errors import InputError
 from orbitsplit.experiment.analysis.preview.sensor_forecast import estimate_sensor_steps
 from orbitsplit.learning.codecs import create_activation_codec
 from orbitsplit.learning.models.building import list_cut_costs
-from orbitsplit.learning.models.cut_costs import CutCost
+from orbitsplit.learning.models.cut_costs import CutCost, estimate_memory_bytes
 from orbitsplit.protocol.timing import STEP_HEADER_BYTES
 from orbitsplit.simulation.world import World
 
@@ -37,16 +37,12 @@ def _describe_cut(world: World, cost: CutCost) -> dict[str, Any]:
     downlink_count = codec.count_bytes(value_count) + STEP_HEADER_BYTES
     uplink_count = downlink_count + learner.link_label_byte_count
     front_count = 4 * cost.sent_value_count + STEP_HEADER_BYTES
-    moment_count = bool(training.momentum) if training.optimizer == "sgd" else 2
-    copy_count = 1 + moment_count + bool(training.proximal_coefficient)  # with the gradient
-    batch_count = batch_size * (math.prod(world.dataset.input_shape) + cost.largest_value_count)
-    memory_count = cost.value_count + copy_count * cost.trained_value_count + batch_count
     return {
         "cut": cost.cut,
         "activation_shape": list(cost.activation_shape),
         "front_value_count": cost.sent_value_count,
         "front_flops_per_clip": cost.flop_count,
-        "sensor_memory_bytes": 4 * memory_count + cost.saved_byte_count,
+        "sensor_memory_bytes": estimate_memory_bytes(cost, training, world.dataset.input_shape),
         "step_uplink_bytes": uplink_count,
         "step_downlink_bytes": downlink_count,
         "round_bytes": round(estimate_sensor_steps(world) * (uplink_count + downlink_count))

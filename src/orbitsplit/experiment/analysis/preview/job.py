@@ -39,6 +39,11 @@ from orbitsplit.experiment.analysis.preview.partitions import (
     summarize_cut_off_relays,
 )
 from orbitsplit.experiment.analysis.preview.seasons import summarize_seasons
+from orbitsplit.experiment.analysis.preview.sensor_types import (
+    list_type_warnings,
+    summarize_sensor_types,
+    summarize_step_times,
+)
 from orbitsplit.experiment.analysis.preview.simulation import simulate_protocol
 from orbitsplit.experiment.execution.capacity import Resources, measure_machine
 from orbitsplit.experiment.job.privacy_budget import compute_budget, compute_release_limit
@@ -79,6 +84,7 @@ def preview_scenario(
     round_us = _estimate_round_us(world, forecast)
     ground = summarize_carriers(world, forecast, contacts, horizon_us) if has_carriers else None
     cuts, cut_warnings = describe_cuts(world)
+    timing, has_types = world.timing, bool(scenario.sensors.types)
     preview = {
         "satellite_count": world.node_table.satellite_count,
         "relay_count": world.node_table.relay_count,
@@ -89,14 +95,16 @@ def preview_scenario(
         "round_s": to_seconds(world.timing.round_us),
         "shortest_round_s": to_seconds(estimate_version_period_us(world)),
         "commit_rule": world.scenario.round.get_commit_rule(),
-        "training_s": to_seconds(world.timing.training_us),
+        # A step waits for the slowest type, whatever the median sensor's is.
+        "training_s": to_seconds(timing.expected_training_us if has_types else timing.training_us),
         "passes": summarize_passes(contacts, world.plan),
         "regions": [] if world.plan.is_onboard else _summarize_regions(world, cycles),
         "crosslinks": crosslinks,
         **({"ground": ground} if ground else {}),
         "skew": summarize_skew(world.dataset, world.partition, world.relays, world.sensors),
         **summarize_seasons(world),
-        "model": world.learner.describe_model(),
+        "model": world.learner.describe_model() | summarize_step_times(world),
+        **({"sensor_types": summarize_sensor_types(world)} if has_types else {}),
         "cuts": cuts,
         "bytes": estimate_traffic(world, forecast.workload),
         "waits": _summarize_waits(world, cycles, round_us),
@@ -263,7 +271,7 @@ def _explain_crosslinks(world: World, crosslinks: dict[str, Any]) -> str | None:
 
 
 def _list_warnings(world: World, preview: dict[str, Any]) -> list[str]:
-    warnings = []
+    warnings = list_type_warnings(world)
     if world.scenario.training.scheme == "central":
         warnings.append('training.scheme = "central" uses no link, so contacts do not affect it')
     round_note = describe_round_limit(world.scenario, world.timing)

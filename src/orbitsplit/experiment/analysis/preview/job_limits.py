@@ -83,11 +83,10 @@ def explain_short_step_timeout(world: World) -> str | None:
     )
     fastest = Impairment(tier="sensor", latency_s=latency_us / SECOND_US)
     scenario = replace(scenario, links=replace(scenario.links, impairments=(fastest,)))
+    columns = sensors.type_index, sensors.kbit_s, sensors.step_us
     first_us = min(
-        compute_step_durations(scenario, world.learner, kbit_s, step_us).first_us
-        for kbit_s, step_us in set(
-            zip(sensors.kbit_s.tolist(), sensors.step_us.tolist(), strict=True)
-        )
+        compute_step_durations(scenario, world.learner, *traits).first_us
+        for traits in set(zip(*(column.tolist() for column in columns), strict=True))
     )
     if first_us <= compute_step_timeout_us(scenario, first_us):
         return None

@@ -6,7 +6,7 @@ import numpy as np
 
 from orbitsplit.experiment.analysis.preview.sensor_forecast import estimate_sensor_steps
 from orbitsplit.fleet.power import WATT_HOUR_NJ
-from orbitsplit.protocol.training.round_costs import compute_round_costs
+from orbitsplit.protocol.training.round_costs import compute_required_charges_nj
 from orbitsplit.simulation.world import World
 from orbitsplit.units import DAY_S, to_seconds
 
@@ -35,7 +35,7 @@ def summarize_seasons(world: World) -> dict[str, Any]:
         summary["batteries"] = {
             "min_capacity_wh": float(capacities_wh.min()),
             "max_capacity_wh": float(capacities_wh.max()),
-            "round_wh": compute_round_costs(world, 0).compute_required_nj(step_count)
+            "round_wh": float(compute_required_charges_nj(world, 0, step_count).max())
             / WATT_HOUR_NJ,
             "daily_idle_wh": idle_wh,
             "min_daily_solar_wh": float(solar_wh.min()),

@@ -6,8 +6,12 @@ import numpy as np
 
 from orbitsplit.fleet.power import CHARGE_PERIOD_US
 from orbitsplit.learning.training.work import RelayWork, count_relay_work
-from orbitsplit.protocol.timing import StepDurations, compute_step_durations
-from orbitsplit.protocol.training.round_costs import compute_round_costs, is_short
+from orbitsplit.protocol.timing import StepDurations
+from orbitsplit.protocol.training.round_costs import (
+    compute_required_charges_nj,
+    is_short,
+    list_round_costs,
+)
 from orbitsplit.simulation.world import World
 from orbitsplit.units import NEVER_US
 
@@ -37,7 +41,7 @@ class SensorForecast:
         self._world = world
         self._generator = np.random.default_rng(0)
         self._has_batteries = world.scenario.energy.deplete_batteries
-        self._costs = compute_round_costs(world, 0)
+        self._costs = list_round_costs(world, 0)
         self._deficits_nj = np.zeros(world.sensors.count if self._has_batteries else 0)
         self._durations: dict[int, StepDurations] = {}  # by sensor
         self._offsets = np.searchsorted(world.sensors.home_relay, range(world.relays.count + 1))
@@ -49,7 +53,7 @@ class SensorForecast:
         traits, awake_us = world.sensors, np.full(len(own), NEVER_US)
         usable_us = np.maximum(world.partition.first_times_us[own], now_us)
         if traits.has_duty_cycle and len(own):
-            periods_us, first_us = traits.duty_period_us[own], self._get_durations(own[0]).first_us
+            periods_us, first_us = traits.duty_period_us[own], self._estimate_first_steps_us(own)
             phases_us = (usable_us - traits.wake_time_us[own]) % periods_us
             sleeps = traits.awake_us[own] < periods_us
             awake_us[sleeps] = (traits.awake_us[own] - phases_us)[sleeps]
@@ -71,7 +75,8 @@ class SensorForecast:
             sensor_us = item.first_us + later_count * item.middle_us + item.last_us
             duration_us = max(duration_us, sensor_us)
             if self._has_batteries:
-                self._deficits_nj[sensor] += self._costs.compute_required_nj(1 + later_count)
+                costs = self._costs[traits.type_index[sensor]]
+                self._deficits_nj[sensor] += costs.compute_required_nj(1 + later_count)
         last_us = int(awake_us[usable].max(initial=0, where=awake_us[usable] < NEVER_US))
         return Training(now_us + duration_us, len(selected), total_count, now_us + last_us)
 
@@ -91,11 +96,14 @@ class SensorForecast:
 
     def _get_durations(self, sensor: int) -> StepDurations:
         if sensor not in self._durations:
-            world, traits = self._world, self._world.sensors
-            self._durations[sensor] = compute_step_durations(
-                world.scenario, world.learner, traits.kbit_s[sensor], traits.step_us.item(sensor)
-            )
+            self._durations[sensor] = self._world.compute_sensor_durations(sensor)
         return self._durations[sensor]
+
+    def _estimate_first_steps_us(self, sensors: np.ndarray) -> np.ndarray:
+        """The first of `sensors` of each type stands for the others."""
+        types = self._world.sensors.type_index[sensors]
+        _, firsts, indices = np.unique(types, return_index=True, return_inverse=True)
+        return np.array([self._get_durations(item).first_us for item in sensors[firsts]])[indices]
 
     def _find_charged_us(self, sensors: np.ndarray, now_us: int) -> np.ndarray:
         """Return by sensor the earliest time at which it may afford a round, or NEVER_US."""
@@ -116,4 +124,6 @@ class SensorForecast:
         if training.local_epochs and partition.times_us is not None:
             ranges = [partition.get_held_range(item, now_us) for item in sensors.tolist()]
             clip_counts = np.array(list(map(len, ranges)), np.int64)
-        return np.asarray(self._costs.compute_required_nj(training.count_steps(clip_counts)))
+        return compute_required_charges_nj(
+            self._world, 0, training.count_steps(clip_counts), sensors
+        )

@@ -33,7 +33,13 @@ def format_preview(preview: dict[str, Any]) -> str:
         "Coverage by region": _list_named(preview["regions"], _describe_coverage),
         **(_describe_ground(preview["ground"]) if "ground" in preview else {}),
         "Data": [*_list_skew(preview["skew"]), *describe_seasons(preview)],
-        "Model": _list_model(preview["model"], preview["bytes"]),
+        "Model, at the deepest cut and with the fleet's mean bytes"
+        if "sensor_types" in preview
+        else "Model": _list_model(preview["model"], preview["bytes"]),
+        "Sensor types": [
+            (name, _describe_sensor_type(item))
+            for name, item in preview.get("sensor_types", {}).items()
+        ],
         "Rounds": _list_rounds(preview),
         "Privacy": [("Budget", describe_budget(preview["privacy"]))]
         if "privacy" in preview
@@ -249,8 +255,7 @@ def _list_model(model: dict[str, Any], byte_counts: dict[str, int]) -> _Lines:
         ),
         (
             "Compute per step",
-            f"{format_duration(model['sensor_step_s'])} on the sensor, "
-            f"{format_duration(model['relay_step_s'])} on the relay",
+            f"{_format_step_times(model)}, {format_duration(model['relay_step_s'])} on the relay",
         ),
         *(
             [
@@ -272,6 +277,29 @@ def _list_model(model: dict[str, Any], byte_counts: dict[str, int]) -> _Lines:
             "satellites, {relay_downlink_per_version} down".format_map(sizes),
         ),
     ]
+
+
+def _format_step_times(model: dict[str, Any]) -> str:
+    median, low, high = (
+        format_duration(model[f"{prefix}sensor_step_s"]) for prefix in ("", "min_", "max_")
+    )
+    return (
+        f"{median} on the sensor"
+        if low == high
+        else f"{median} on the median sensor ({low} to {high})"
+    )
+
+
+def _describe_sensor_type(item: dict[str, Any]) -> str:
+    text = f"{_format_count(item['sensor_count'], 'sensor')} at cut {format_value(item['cut'])}"
+    if not item["sensor_count"]:
+        return text
+    return (
+        f"{text}; a step computes for {format_duration(item['step_s'])} and sends "
+        f"{format_bytes(item['step_uplink_bytes'])} at {item['kbit_s']:,.6g} kbit/s; a round takes "
+        f"{format_duration(item['training_s'])}, {format_bytes(item['round_bytes'])} and "
+        f"{item['round_j']:.3g} J"
+    )
 
 
 def _format_cuts(cuts: list[dict[str, Any]]) -> list[str]:

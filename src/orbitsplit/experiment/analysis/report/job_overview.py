@@ -27,6 +27,7 @@ from orbitsplit.experiment.analysis.report.region_metrics import (
 from orbitsplit.experiment.analysis.report.species_table import build_species_table
 from orbitsplit.experiment.analysis.report.states import format_state
 from orbitsplit.experiment.analysis.report.sweep_jobs import JobResult, format_setting
+from orbitsplit.experiment.analysis.report.type_table import build_type_table
 from orbitsplit.experiment.analysis.report.verdicts import (
     Verdict,
     build_job_verdict_table,
@@ -142,7 +143,7 @@ def build_overview_page(
         f"For its timeline, map and other figures, run orbitsplit report {JOB_DIRECTORY}/{job.name} "
         "in the sweep's directory."
     )
-    region_table = build_job_region_table(run.info, metric_row)
+    tables = build_job_region_table(run.info, metric_row), build_type_table({"": job.summary})
     return Page(
         title=f"Job {job.name}",
         description=description,
@@ -151,7 +152,7 @@ def build_overview_page(
             *([build_job_curves(job.metrics, job.target)] if metric_row.get("time_s") else []),
             *([build_job_verdict_table(verdict)] if verdict else []),
             build_species_table(run.info, metric_row, verdict, central_recalls),
-            *([region_table] if region_table.rows else []),
+            *(table for table in tables if table.rows),
             *build_event_tables(run, job.commit_times_s),
         ],
         listings={"Resolved scenario": (run.path / SCENARIO_FILE).read_text(encoding="utf-8")},

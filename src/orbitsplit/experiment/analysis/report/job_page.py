@@ -5,6 +5,7 @@ import json
 from typing import Any
 
 import msgspec
+import numpy as np
 
 from orbitsplit.experiment.analysis.report.charts import HOUR_S
 from orbitsplit.experiment.analysis.report.event_tables import build_event_tables
@@ -23,6 +24,7 @@ from orbitsplit.experiment.analysis.report.region_metrics import (
 )
 from orbitsplit.experiment.analysis.report.species_table import build_species_table
 from orbitsplit.experiment.analysis.report.states import read_state
+from orbitsplit.experiment.analysis.report.type_table import build_type_table
 from orbitsplit.experiment.analysis.report.verdicts import Verdict, build_job_verdict_table
 from orbitsplit.experiment.job.output_directory import write_json
 from orbitsplit.experiment.job.privacy_budget import describe_budget
@@ -36,6 +38,7 @@ from orbitsplit.records.run import Run
 from orbitsplit.scenario.keys import format_value
 from orbitsplit.scenario.sections.learning import Strategy
 from orbitsplit.units import to_seconds
+from orbitsplit.verify.energy import list_battery_wh
 
 
 def build_job_page(run: Run, verdict: Verdict) -> Page:
@@ -67,6 +70,7 @@ def build_job_page(run: Run, verdict: Verdict) -> Page:
         }
         tables = [
             _build_region_table(measures["regions"]),
+            build_type_table({"": summary}),
             _build_traffic_table(measures),
             _build_work_table(measures),
             _build_energy_table(run, measures["sensor_energy"]),
@@ -206,9 +210,14 @@ def _build_energy_table(run: Run, energy: dict[str, Any]) -> Table:
             values[label] = format_number(time_s, "{:,.2f} h", HOUR_S)
     caption = (
         "Estimated for training only, with {transmit_nj_per_bit:g} nJ per bit sent, "
-        "{receive_nj_per_bit:g} nJ per bit received, {compute_nj_per_flop:g} nJ per FLOP and a "
-        "battery of {battery_wh:g} Wh."
+        "{receive_nj_per_bit:g} nJ per bit received, {compute_nj_per_flop:g} nJ per FLOP and "
     ).format_map(energy["model"])
+    low_wh, high_wh = np.quantile(list_battery_wh(run), [0, 1])
+    caption += (
+        f"a battery of {low_wh:g} Wh."
+        if low_wh == high_wh
+        else f"batteries of {low_wh:g} to {high_wh:g} Wh."
+    )
     return _build_value_table("energy", "Sensor energy", caption, values)
 
 

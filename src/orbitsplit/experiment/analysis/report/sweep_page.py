@@ -47,6 +47,7 @@ from orbitsplit.experiment.analysis.report.sweep_jobs import (
     list_swept_keys,
     load_jobs,
 )
+from orbitsplit.experiment.analysis.report.type_table import build_type_table
 from orbitsplit.experiment.analysis.report.verdicts import (
     Verdict,
     build_sweep_verdict_table,
@@ -109,6 +110,7 @@ def build_sweep_page(
             build_cost_table(groups, verdicts),
             build_weakest_species_table(groups, reference),
             build_sweep_region_table(groups),
+            build_type_table({job.name: job.summary for job in jobs}),
         ],
     ]
     linked_names, charts, tables = map_in_processes(operator.call, steps)
