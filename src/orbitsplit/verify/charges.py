@@ -10,7 +10,14 @@ from orbitsplit.fleet.power import BLOCK_PERIOD_COUNT, CHARGE_PERIOD_S, CHARGE_P
 from orbitsplit.fleet.solar import compute_irradiance_w_m2
 from orbitsplit.records import events
 from orbitsplit.units import WATT_HOUR_J
-from orbitsplit.verify.energy import count_step_flops, list_battery_wh, list_sensor_traffic
+from orbitsplit.verify.energy import (
+    count_step_flops,
+    list_battery_wh,
+    list_message_sizes,
+    list_sensor_traffic,
+    list_step_flops,
+    list_type_indices,
+)
 from orbitsplit.verify.links import FloatArray, IntArray
 from orbitsplit.verify.period_table import PeriodTable, Rows
 from orbitsplit.verify.run_index import RunIndex
@@ -26,17 +33,23 @@ _DTYPE = np.dtype(
 _READ_PERIOD_COUNT = 24
 
 
-def compute_round_j(records: RunIndex, phase: int, clip_counts: Any, send_count: float = 1) -> Any:
+def compute_round_j(
+    records: RunIndex, phase: int, sensors: Any, clip_counts: Any, send_count: Any = 1
+) -> Any:
     """Return the cost of a whole round on `clip_counts` clips, with each frame sent `send_count` times."""
-    info, energy = records.run.info, records.scenario.energy
-    sizes = info["step_message_byte_counts"][phase]
+    run, energy = records.run, records.scenario.energy
+    types = list_type_indices(run)[sensors]
+    sizes = {
+        message: list_message_sizes(run, message)[types, phase]
+        for message in ("invitation", "activations", "gradient", "front_weights")
+    }
     step_counts = records.scenario.list_phases()[phase].training.count_steps(clip_counts)
     sent_counts = step_counts * sizes["activations"] + sizes["front_weights"]
     received_counts = step_counts * sizes["gradient"] + sizes["invitation"]
     radio_nj = (
         sent_counts * energy.transmit_nj_per_bit + received_counts * energy.receive_nj_per_bit
     )
-    step_nj = info["sensor_step_flop_counts"][phase] * energy.compute_nj_per_flop
+    step_nj = list_step_flops(run)[types, phase] * energy.compute_nj_per_flop
     return (8 * send_count * radio_nj + step_counts * step_nj) * 1e-9
 
 
@@ -107,7 +120,8 @@ def _list_joins(window: Window) -> tuple[IntArray, IntArray, FloatArray]:
     costs_j = np.zeros(len(sensors))
     phases = np.searchsorted([fork.version for fork in scenario.before_fork], versions, "right")
     for phase in np.unique(phases).tolist():
-        costs_j[phases == phase] = compute_round_j(records, phase, clip_counts[phases == phase])
+        is_own = phases == phase
+        costs_j[is_own] = compute_round_j(records, phase, sensors[is_own], clip_counts[is_own])
     return sensors, times_us, costs_j
 
 
@@ -135,7 +149,7 @@ def iterate_charges(records: RunIndex, spending: Spending, end_us: int) -> Itera
             )
             np.subtract.at(charges_j, sensors, rows["spent_j"])
             yield PeriodCharges(period, rows, before_j, charges_j)
-            if records.scenario.energy.has_flows():
+            if records.scenario.has_energy_flows():
                 charges_j = np.clip(
                     charges_j + next(gains_j), np.minimum(charges_j, 0), capacities_j
                 )
@@ -146,14 +160,18 @@ def _iterate_gains_j(records: RunIndex) -> Iterator[FloatArray]:
     info, scenario = records.run.info, records.scenario
     homes = np.repeat(np.arange(records.node_table.relay_count), info["relay_sensor_counts"])
     sites = np.array(info["relay_latitudes_deg"]), np.array(info["relay_longitudes_deg"])
+    panels_mw = list_panels_mw(records)
     time_s = scenario.constellation.get_start_utc().timestamp() + CHARGE_PERIOD_S / 2
     while True:
         times_s = (
             time_s + CHARGE_PERIOD_S * np.arange(BLOCK_PERIOD_COUNT, dtype=np.float64)[:, None]
         )
         time_s += CHARGE_PERIOD_S * BLOCK_PERIOD_COUNT
-        powers_mw = (
-            (scenario.energy.solar_mw or 0) * compute_irradiance_w_m2(*sites, times_s) / 1000
-        )
-        for row in (powers_mw - (scenario.energy.idle_mw or 0)) * (CHARGE_PERIOD_S / 1000):
-            yield row[homes]
+        for row in compute_irradiance_w_m2(*sites, times_s):
+            powers_mw = panels_mw * row[homes] / 1000 - (scenario.energy.idle_mw or 0)
+            yield powers_mw * (CHARGE_PERIOD_S / 1000)
+
+
+def list_panels_mw(records: RunIndex) -> FloatArray:
+    """Return the power of each sensor's panel, which is 0 if it has none."""
+    return np.array(records.scenario.list_solar_mw(), np.float64)[list_type_indices(records.run)]

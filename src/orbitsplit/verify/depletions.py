@@ -16,7 +16,12 @@ from orbitsplit.fleet.power import CHARGE_PERIOD_US
 from orbitsplit.records import events
 from orbitsplit.records.layout import HISTORY_LOG_PATTERN
 from orbitsplit.units import NEVER_US, WATT_HOUR_J
-from orbitsplit.verify.charges import compute_round_j, iterate_charges, list_clip_counts
+from orbitsplit.verify.charges import (
+    compute_round_j,
+    iterate_charges,
+    list_clip_counts,
+    list_panels_mw,
+)
 from orbitsplit.verify.energy import list_battery_wh
 from orbitsplit.verify.links import FloatArray
 from orbitsplit.verify.messages import format_time
@@ -125,9 +130,13 @@ def _compute_max_required_j(records: RunRecords) -> FloatArray:
     """Return by sensor the most charge that it can need to join a round, in any phase of a fork."""
     scenario, clip_counts = records.scenario, list_clip_counts(records)
     mean_count = 1 / (1 - scenario.links.get_max_sensor_loss_fraction())
-    send_count = mean_count if scenario.energy.solar_mw else _count_max_sends(records)
+    send_counts = np.where(list_panels_mw(records) > 0, mean_count, _count_max_sends(records))
     phases = range(len(scenario.before_fork) + 1)
     costs_j: FloatArray = np.max(
-        [compute_round_j(records, phase, clip_counts, send_count) for phase in phases], axis=0
+        [
+            compute_round_j(records, phase, slice(None), clip_counts, send_counts)
+            for phase in phases
+        ],
+        axis=0,
     )
     return costs_j

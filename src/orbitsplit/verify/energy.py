@@ -40,8 +40,7 @@ def list_sensor_traffic(run: Run, get_table: TableLookup) -> dict[str, list[Traf
 
     A run from before format 4 has no message sizes, so it has that of its relays' finished rounds.
     """
-    sizes = run.info.get("step_message_byte_counts")
-    if not sizes:
+    if not run.info.get("step_message_byte_counts"):
         get_column = get_table(events.TrainingFinished).get_column
         return {
             "sensor_uplink": [
@@ -55,7 +54,7 @@ def list_sensor_traffic(run: Run, get_table: TableLookup) -> dict[str, list[Traf
     repeats, unsent = get_table(events.FramesRepeated), get_table(events.ActivationsUnsent)
 
     def get_sizes(rows: RowTable[Any], message: str) -> NDArray[np.int64]:
-        return _select_by_phase(run, rows, [size[message] for size in sizes])
+        return _select_by_type(run, rows, list_message_sizes(run, message))
 
     def create_traffic(rows: RowTable[Any], byte_counts: NDArray[Any]) -> Traffic:
         return Traffic(rows.get_column("time_us"), byte_counts, rows.get_column("sensor"))
@@ -127,6 +126,16 @@ class SensorTraffic:
         spent_j: NDArray[np.float64] = np.sum(list(self.compute_energy_j(run).values()), axis=0)
         return spent_j
 
+    def sum_by_type(self, run: Run) -> list[dict[str, float]]:
+        """Return the bytes and the energy of each sensor type."""
+        columns = {
+            "uplink_byte_count": self._columns["sensor_uplink"].astype(np.int64),
+            "downlink_byte_count": self._columns["sensor_downlink"].astype(np.int64),
+            "energy_j": self.sum_energy_j(run),
+        }
+        masks = (list_type_indices(run) == index for index in range(len(_list_types(run))))
+        return [{key: item[mask].sum().item() for key, item in columns.items()} for mask in masks]
+
     def estimate_energy(self, run: Run) -> dict[str, float]:
         parts_j, spent_j = self.compute_energy_j(run), self.sum_energy_j(run)
         return {name: float(part_j.sum()) for name, part_j in parts_j.items()} | {
@@ -137,11 +146,35 @@ class SensorTraffic:
 
 
 def count_step_flops(run: Run, steps: RowTable[Any]) -> NDArray[np.int64]:
-    step_flop_counts = run.info.get("sensor_step_flop_counts") or [
+    return _select_by_type(run, steps, list_step_flops(run))
+
+
+def list_message_sizes(run: Run, message: str) -> NDArray[np.int64]:
+    """Return the bytes of `message` by sensor type and phase."""
+    phases = (item["step_message_byte_counts"] for item in _list_types(run))
+    return np.array([[sizes[message] for sizes in own] for own in phases], np.int64)
+
+
+def list_step_flops(run: Run) -> NDArray[np.int64]:
+    """Return the arithmetic of a sensor's step by its type and the phase."""
+    estimates = [
         batch_size * run.info.get("model", {}).get("front_flops_per_clip", 0)
         for batch_size in _list_settings(run, "batch_size")
     ]
-    return _select_by_phase(run, steps, step_flop_counts)
+    counts = [item.get("sensor_step_flop_counts") or estimates for item in _list_types(run)]
+    return np.array(counts, np.int64)
+
+
+def list_type_indices(run: Run) -> NDArray[np.int8]:
+    """Return each sensor's type."""
+    if "sensor_type_indices" not in run.info:
+        return np.zeros(run.node_table.sensor_count, np.int8)
+    return np.array(run.info["sensor_type_indices"], np.int8)
+
+
+def _list_types(run: Run) -> list[dict[str, Any]]:
+    """Without sensor types, `run.json` itself has the keys of the only one."""
+    return list(run.info.get("sensor_types") or [run.info])
 
 
 def list_battery_wh(run: Run) -> NDArray[np.float64]:
@@ -173,8 +206,18 @@ def _list_settings(run: Run, key: str) -> list[int]:
     ]
 
 
+def _select_by_type(run: Run, rows: RowTable[Any], values: NDArray[np.int64]) -> NDArray[np.int64]:
+    """Return, for each of `rows`, the one of `values` for its sensor's type and its phase."""
+    types = list_type_indices(run)[rows.get_column("sensor")] if len(values) > 1 else 0
+    selected: NDArray[np.int64] = values[types, _find_phases(run, rows)]
+    return selected
+
+
 def _select_by_phase(run: Run, rows: RowTable[Any], values: list[int]) -> NDArray[np.int64]:
     """Return, for each of `rows`, the one of `values` that applies to its base version."""
+    return np.array(values, np.int64)[_find_phases(run, rows)]
+
+
+def _find_phases(run: Run, rows: RowTable[Any]) -> NDArray[np.int64]:
     versions = [fork["version"] for fork in run.settings.get("before_fork", [])]
-    phases = np.searchsorted(versions, rows.get_column("base_version"), side="right")
-    return np.array(values, np.int64)[phases]
+    return np.searchsorted(versions, rows.get_column("base_version"), side="right")

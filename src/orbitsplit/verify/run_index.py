@@ -60,6 +60,13 @@ Count = Annotated[int, msgspec.Meta(ge=1)]
 _SCAN_ORDER = (LINK_LOG_PATTERN, READER_LOG, RELAY_LOG_PATTERN, HISTORY_LOG_PATTERN)
 
 
+class SensorTypeFacts(msgspec.Struct):
+    """Each list has an item for each phase of a fork."""
+
+    step_message_byte_counts: list[dict[str, Count]]
+    sensor_step_flop_counts: list[int]
+
+
 class RunFacts(msgspec.Struct):
     """The keys of `run.json` that the checks use."""
 
@@ -85,7 +92,9 @@ class RunFacts(msgspec.Struct):
     # The value of "auto". Before format 6, a job without stations and carriers omits it.
     max_staleness_versions: Annotated[int, msgspec.Meta(ge=0)] | None = None
     sensor_clip_counts: list[Annotated[int, msgspec.Meta(ge=0)]] = []  # only with local epochs
-    sensor_battery_wh: list[Annotated[float, msgspec.Meta(gt=0)] | None] = []  # of `sensors.path`
+    sensor_battery_wh: list[Annotated[float, msgspec.Meta(gt=0)] | None] = []  # if it has its own
+    sensor_types: list[SensorTypeFacts] = []
+    sensor_type_indices: list[Annotated[int, msgspec.Meta(ge=0)]] = []
     format_1_stop_time_s: float | None = None  # only in a continued run of format 1
     contacts_start_us: int = 0  # Before it, an earlier release may have had other contacts and W.
 
@@ -108,6 +117,7 @@ class RunIndex:
             scenario = scenario.resolve_epochs(counts)
         if len(self.facts.sensor_battery_wh) not in (0, self.node_table.sensor_count):
             raise InputError(f"{run.path / RUN_FILE} lacks valid sensor_battery_wh")
+        _check_type_facts(run, self.facts, scenario)
         self.scenario = scenario.resolve_slot(min(self.facts.slot_ms, DEFAULT_SLOT_MS))
         self.format_history = read_format_history(run.info)
         self.pass_window_us = to_microseconds(self.facts.pass_window_s)
@@ -383,6 +393,19 @@ class RunIndex:
             for scan in self._list_scans(HISTORY_LOG_PATTERN)
         )
         return resolve_schedules(rows)
+
+
+def _check_type_facts(run: Run, facts: RunFacts, scenario: Scenario) -> None:
+    type_count, indices = len(scenario.sensors.types or ()), facts.sensor_type_indices
+    phase_counts = {
+        len(values) for item in facts.sensor_types for values in msgspec.structs.astuple(item)
+    }
+    if (
+        (len(facts.sensor_types), len(indices)) != (type_count, type_count and facts.sensor_count)
+        or max(indices, default=-1) >= type_count
+        or phase_counts - {len(scenario.list_phases())}
+    ):
+        raise InputError(f"{run.path / RUN_FILE} lacks valid sensor_types or sensor_type_indices")
 
 
 def _convert_file(run: Run, name: str, content: object, target: type[Result]) -> Result:
