@@ -7,6 +7,7 @@ import functools
 import os
 import sysconfig
 import traceback
+from collections.abc import Sequence
 from pathlib import Path
 
 _DISK_FULL_ERRNOS = (errno.ENOSPC, errno.EDQUOT)
@@ -166,6 +167,17 @@ class HostsLostError(RestartError):
 
 class OtherMachineError(RestartError):
     """This worker does not compute like the machine that began the job, so another is tried."""
+
+
+class CohortSplitError(RestartError):
+    """A cohort's members cannot share their execution any longer, and return to a checkpoint.
+
+    Those with equal `labels` may form a cohort again. Without `labels`, each continues alone.
+    """
+
+    def __init__(self, message: str, labels: Sequence[int] = ()) -> None:
+        super().__init__(message)
+        self.labels = list(labels)
 
 
 class MachineFullError(RestartError):

@@ -26,7 +26,7 @@ def test_job_saves_at_commits_and_at_least_once_an_interval(
     def save_simulation(*arguments):
         times_s.append(clock.now_s)
         clock.now_s += cost_s
-        return []
+        return [[]]
 
     monkeypatch.setattr(checkpointer, "time", Mock(monotonic=lambda: clock.now_s))
     monkeypatch.setattr(checkpointer, "save_simulation", save_simulation)

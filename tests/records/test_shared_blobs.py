@@ -135,7 +135,7 @@ def test_disk_returns_a_held_value_only_while_its_copy_is_intact(tmp_path):
 def test_checkpoint_packs_a_large_blob_and_detects_its_damage(tmp_path):
     files, data = LogFiles(tmp_path, 1), bytes(2 * MIN_SHARED_BYTE_COUNT) + DATA[:9]
     (tmp_path / CHECKPOINT_BLOB_DIRECTORY).mkdir(parents=True)
-    digest = StateWriter(files, "", {}, set()).write_blob(create_blob(data))
+    digest = StateWriter(files, "", {}).write_blob(create_blob(data))
     assert bytes(read_blob_file(files, digest)) == data
     content = (path := tmp_path / format_blob_name(digest)).read_bytes()
     assert len(content) < len(data) // 10

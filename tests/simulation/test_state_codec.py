@@ -19,7 +19,7 @@ from orbitsplit.simulation.state_codec import (
     decode_state,
     encode_state,
 )
-from orbitsplit.simulation.state_files import StateReader, StateWriter
+from orbitsplit.simulation.state_files import StateLoader, StateReader, StateWriter
 from orbitsplit.simulation.world import build_world
 
 
@@ -32,8 +32,8 @@ class MemoryFiles(dict):
 
 def copy_state(state, saved_references=None, restored_references=None):
     files = MemoryFiles()
-    StateWriter(files, "checkpoint", saved_references or {}, set()).write_unit("unit", state)
-    return StateReader(files, "checkpoint", restored_references or {}).read_unit("unit")[0]
+    StateWriter(files, "checkpoint", saved_references or {}).write_unit("unit", state)
+    return StateLoader(files, "checkpoint", restored_references or {}).load_unit("unit")
 
 
 def test_values_keep_their_types():

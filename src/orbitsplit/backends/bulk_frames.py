@@ -6,15 +6,14 @@ itself, and the others in `BulkData` frames before it. See journal/slot-cost.md.
 
 from collections.abc import Callable
 
-import msgspec
-
 from orbitsplit.backends.frames import BulkData, EnvelopeBatch, PacketBody, PeerFrame
 from orbitsplit.backends.transport import Connection, FrameHandler
 from orbitsplit.protocol.messages import MIN_BULK_BYTES, map_bulk
+from orbitsplit.records.member_values import MemberValues, create_frame_decoder, group_members
 from orbitsplit.records.shared_blobs import retain_blob
 
 _EXTRACTED = b"\0"  # A field with this value is extracted too, so none is mistaken for it.
-_decode = msgspec.msgpack.Decoder(PeerFrame | BulkData).decode
+_decode = create_frame_decoder(PeerFrame | BulkData)
 
 
 def send_bulk_frame(connection: Connection, frame: PeerFrame) -> None:
@@ -22,6 +21,8 @@ def send_bulk_frame(connection: Connection, frame: PeerFrame) -> None:
     fields: list[bytes] = []
 
     def extract_bulk(data: bytes) -> bytes:
+        if isinstance(data, MemberValues):
+            return group_members(list(map(extract_bulk, data.members)))
         if len(data) < MIN_BULK_BYTES and data != _EXTRACTED:
             return data
         fields.append(data)
@@ -38,6 +39,8 @@ def create_bulk_handler(handle_peer_frame: Callable[[PeerFrame, memoryview], Non
     fields: list[bytes] = []
 
     def insert_bulk(data: bytes) -> bytes:
+        if isinstance(data, MemberValues):
+            return group_members(list(map(insert_bulk, data.members)))
         return fields.pop(0) if data == _EXTRACTED else data
 
     def handle_frame(header: memoryview, payload: memoryview) -> None:

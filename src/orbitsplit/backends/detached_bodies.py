@@ -18,13 +18,14 @@ from orbitsplit.backends.exchanges import PeerSender
 from orbitsplit.backends.frames import EnvelopeBatch, PacketBody
 from orbitsplit.protocol.messages import Packet, SatelliteMessage
 from orbitsplit.records.files import add_path_to_errors
+from orbitsplit.records.member_values import create_frame_decoder, create_frame_encoder
 from orbitsplit.simulation.control import AnyEnvelope, Delivery, DetachedBody, decode_detached_body
 from orbitsplit.simulation.link_quality import get_link_quality
 from orbitsplit.simulation.placement import Placement
 from orbitsplit.simulation.world import World
 
 MIN_DETACHED_BYTES = 16384
-_decode_body = msgspec.msgpack.Decoder(SatelliteMessage).decode
+_encode_body, _decode_body = create_frame_encoder().encode, create_frame_decoder(SatelliteMessage)
 
 
 class DetachedBodies:
@@ -95,7 +96,7 @@ class DetachedBodies:
         self._bodies[frame.key] = frame.body
         # The body of a lost packet stays until `retain_bodies`: no timeout proves that it was lost.
         while (key := next(iter(self._bodies))).created_us < frame.key.created_us - self._round_us:
-            data = msgspec.msgpack.encode(self._bodies.pop(key))
+            data = _encode_body(self._bodies.pop(key))
             self.spilled_byte_count += len(data) * (key not in self._retained)
             with add_path_to_errors(Path(tempfile.gettempdir())):
                 self._spill_file = file = self._spill_file or tempfile.TemporaryFile()  # noqa: SIM115

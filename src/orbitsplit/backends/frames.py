@@ -93,6 +93,7 @@ class PluginCall(Frame):
 class HostFailure(Frame):
     message: str
     is_disk_full: bool = False
+    split_labels: list[int] | None = None  # of a `CohortSplitError`
 
 
 # Host to host. `job` tells apart the jobs of standing hosts.

@@ -14,6 +14,7 @@ from orbitsplit.records.events import Row
 from orbitsplit.records.files import write_atomically, write_once
 from orbitsplit.records.layout import HISTORY_DIRECTORY, NODE_DIRECTORY, SNAPSHOT_DIRECTORY
 from orbitsplit.records.log import LogWriter, decode_rows
+from orbitsplit.records.member_values import list_members
 from orbitsplit.records.shared_blobs import MIN_SHARED_BYTE_COUNT
 from orbitsplit.records.written_lengths import LengthWriter
 from orbitsplit.simulation.drivers import format_history_name
@@ -191,6 +192,9 @@ class RunFiles:
     def append_log(self, name: str, rows: Sequence[Row]) -> None:
         self._logs.get_writer(name).write(rows)
 
+    def append_encoded_rows(self, name: str, payload: bytes) -> None:
+        self._logs.get_writer(name).write_payload(payload)
+
     def get_log_ends(self) -> dict[str, int]:
         return self._logs.get_log_ends()
 
@@ -252,5 +256,5 @@ def create_history_logs(world: World, group_count: int, run_directory: Path) -> 
     """Create them for hosts that jobs share, which would all queue for the directory's lock."""
     names = [format_history_name(world, node) for node in world.node_table.relays]
     names += [f"{HISTORY_DIRECTORY}/{format_group_name(index)}.log" for index in range(group_count)]
-    for name in names:
-        LogWriter(run_directory / name, is_intact=True).close()
+    for directory, name in itertools.product(list_members(run_directory), names):
+        LogWriter(directory / name, is_intact=True).close()

@@ -18,6 +18,7 @@ from orbitsplit.backends.processes import die_with_parent
 from orbitsplit.backends.termination import defer_termination
 from orbitsplit.backends.transport import Connection, Poller, RequestStream
 from orbitsplit.errors import HostsLostError
+from orbitsplit.records.member_values import list_members
 from orbitsplit.records.sync_queue import get_sync_queue
 
 _PIDS_NAME = "pids"
@@ -101,7 +102,8 @@ def _await_kill(
     try:
         successor.send(b"\0")
         drop_others()
-        close_descriptors(successor.fileno(), (f"{run_directory.resolve()}/",))
+        targets = tuple(f"{member.resolve()}/" for member in list_members(run_directory))
+        close_descriptors(successor.fileno(), targets)
         RequestStream(successor).send(None)
         successor.recv(1)  # It returns only if the successor dies.
     finally:

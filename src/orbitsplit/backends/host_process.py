@@ -11,8 +11,6 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-import msgspec
-
 from orbitsplit.backends import frames
 from orbitsplit.backends.frames import Grant
 from orbitsplit.backends.host_migration import HostMigration
@@ -23,7 +21,14 @@ from orbitsplit.backends.plugin_calls import PluginCaller
 from orbitsplit.backends.transport import Connection, DeferredPoller, Poller
 from orbitsplit.backends.workers.clients import JobPoolClient, PoolClient, PoolLostError
 from orbitsplit.backends.workers.frames import RoundResult
-from orbitsplit.errors import HostsLostError, JobError, describe_failure, is_caused_by_full_disk
+from orbitsplit.errors import (
+    CohortSplitError,
+    HostsLostError,
+    JobError,
+    describe_failure,
+    is_caused_by_full_disk,
+)
+from orbitsplit.records.member_values import create_frame_decoder
 from orbitsplit.records.shared_blobs import count_blob_descriptors
 from orbitsplit.simulation.storage import DiskLostError
 
@@ -32,7 +37,7 @@ JOBS_PER_COLLECTION = 8
 COLLECTION_THRESHOLD = 20_000  # new objects; a running job creates hardly any cycles
 # Reading the CPU time is a system call, so one job is charged for this many turns of all jobs.
 TURNS_PER_CPU_SAMPLE = 7
-_decode = msgspec.msgpack.Decoder(frames.CoordinatorRequest).decode
+_decode = create_frame_decoder(frames.CoordinatorRequest)
 JobFactory = Callable[[frames.StartJob, PluginCaller], JobInputs]
 # Takes the handler of the peers' frames, and the poller that reads them.
 PeersFactory = Callable[[PeerHandler, Poller], Peers[Any]]
@@ -211,8 +216,10 @@ class HostProcess:
     def _fail_job(self, connection: Connection, error: BaseException) -> None:
         """End the job of `connection`, and no other. To the job, a lost disk or pool is a crash."""
         if not isinstance(error, DiskLostError | HostsLostError | PoolLostError):
-            is_disk_full = is_caused_by_full_disk(error)
-            connection.send_frame(frames.HostFailure(describe_failure(error), is_disk_full))
+            failure = frames.HostFailure(describe_failure(error), is_caused_by_full_disk(error))
+            if isinstance(error, CohortSplitError):
+                failure = frames.HostFailure(str(error), split_labels=error.labels)
+            connection.send_frame(failure)
             connection.flush_backlog()
         self._remove_coordinator(connection)
 

@@ -2,18 +2,16 @@
 
 from collections.abc import Iterator
 
-import msgspec
-
 from orbitsplit.backends.detached_bodies import DetachedBodies
 from orbitsplit.backends.exchanges import Exchanges, PeerSender
 from orbitsplit.backends.frames import EnvelopeBatch, create_token
 from orbitsplit.backends.workers.clients import RoundClient
 from orbitsplit.backends.workers.frames import RoundRequest, RoundResult
 from orbitsplit.errors import create_job_error
-from orbitsplit.learning.learner import Update
 from orbitsplit.learning.memory import MIN_LARGE_VERSION_BYTE_COUNT, HeapLimit, release_free_memory
 from orbitsplit.protocol.context import Effects
 from orbitsplit.protocol.messages import CustodyTransfer, Packet, UploadPart, VersionPart
+from orbitsplit.records.member_values import create_frame_encoder, list_members, map_members
 from orbitsplit.simulation.control import (
     AnyEnvelope,
     Command,
@@ -35,7 +33,7 @@ SATELLITES_PER_TRIM_ROUND = 32
 SHARED_TRIM_INTERVAL_S = 10.0  # of wall time. A standing host's other jobs soon reuse the memory.
 MAX_REPORTED_PACKET_BYTE_COUNT = 8192  # A larger one is sent directly, unless it loses its body.
 _BULK_TYPES = (UploadPart, VersionPart, CustodyTransfer)
-_encode = msgspec.msgpack.Encoder().encode
+_encode = create_frame_encoder().encode
 
 
 class HostRunner:
@@ -102,14 +100,7 @@ class HostRunner:
         _, relay, invited_us = result.key
         driver = self.host.drivers.get(self._world.node_table.get_relay_node(relay))
         if isinstance(driver, RelayDriver):
-            update = Update(
-                result.read_payload(payload),
-                result.defect,
-                result.checksums,
-                result.relay_state,
-                result.loss,
-            )
-            driver.accept_update(invited_us, update, result.payload_digest)
+            driver.accept_update(invited_us, *result.read_update(payload))
 
     def route_envelopes(
         self, envelopes: list[AnyEnvelope], is_flushed: bool
@@ -210,8 +201,9 @@ class HostRunner:
         if open_round := driver.get_open_round():
             plan, base = open_round
             uses_shared_memory = self._world.scenario.runtime.shared_memory
+            digests = b"".join(list_members(base.info.digest))
             request = RoundRequest(
-                self._job_id, base.info.digest, plan, uses_shared_memory, driver.cell.result_us
+                self._job_id, digests, plan, uses_shared_memory, driver.cell.result_us
             )
             self._rounds.submit_round(request, base.file)
 
@@ -219,7 +211,8 @@ class HostRunner:
         bodies.retain_bodies(set(command.keys))
         for key in command.keys:
             if body := bodies.find_body(key):
-                write_checked(self._storage, format_body_name(command.directory, key), body)
+                name = format_body_name(command.directory, key)
+                map_members(write_checked, self._storage, name, body)
 
 
 def is_store_reported(driver: Driver, effects: Effects) -> bool:

@@ -5,8 +5,6 @@ from collections.abc import Callable, Iterator
 from functools import partial
 from typing import Any, NamedTuple
 
-import msgspec
-
 from orbitsplit.backends import frames
 from orbitsplit.backends.assignment import Assignment
 from orbitsplit.backends.detached_bodies import DetachedBodies
@@ -17,10 +15,11 @@ from orbitsplit.backends.peers import Peers
 from orbitsplit.backends.transport import Connection
 from orbitsplit.backends.workers.clients import PoolClient
 from orbitsplit.backends.workers.frames import RoundResult
+from orbitsplit.records.member_values import create_frame_decoder
 from orbitsplit.simulation.control import AnyEnvelope, CommandLog, SaveBodies, SaveState
 from orbitsplit.units import NEVER_US
 
-_decode_envelopes = msgspec.msgpack.Decoder(list[AnyEnvelope]).decode
+_decode_envelopes = create_frame_decoder(list[AnyEnvelope])
 
 
 class JobInputs(NamedTuple):

@@ -9,7 +9,7 @@ from contextlib import ExitStack, closing
 from pathlib import Path
 
 from orbitsplit.backends.assignment import Assignment, write_assignment
-from orbitsplit.backends.host_files import RunFiles
+from orbitsplit.backends.cohort_files import open_run_files
 from orbitsplit.backends.host_process import count_free_descriptors
 from orbitsplit.backends.in_process import InProcessBackend
 from orbitsplit.backends.job_directories import (
@@ -56,7 +56,7 @@ class PooledBackend(InProcessBackend):
         client = PoolClient(directory, self._poller, self._accept_result)
         self._resources.callback(client.close)
         request_wakeup = watch_syncs(self._poller)
-        files = RunFiles(world, run_directory, count_free_descriptors(1), request_wakeup)
+        files = open_run_files(world, run_directory, count_free_descriptors(1), request_wakeup)
         super().__init__(world, files, lambda _: client, job_id)
 
     def run_slot(self, time_us: int, horizon: Horizon) -> list[tuple[int, Observation]]:

@@ -11,13 +11,12 @@ from collections.abc import Callable, Collection, Iterable
 from functools import partial
 from typing import Any
 
-import msgspec
-
 from orbitsplit.backends import frames
 from orbitsplit.backends.spawner import Spawner
 from orbitsplit.backends.transport import Connection
-from orbitsplit.errors import HostDiskFullError, JobError
+from orbitsplit.errors import CohortSplitError, HostDiskFullError, JobError
 from orbitsplit.protocol.observations import Observation
+from orbitsplit.records.member_values import create_frame_decoder
 from orbitsplit.simulation import control
 from orbitsplit.simulation.control import Command, CommandLog, Horizon, NodeRanges
 from orbitsplit.simulation.placement import Placement
@@ -26,7 +25,7 @@ from orbitsplit.units import NEVER_US
 IDLE_INTERVAL_S = 0.25
 MAX_DEFERRAL_S = 0.02  # of reading from a host that has failed, or that is blocked on a long report
 MAX_CONCURRENT_KILL_COUNT = 4  # of standing hosts. Each needs a further process until its exit.
-_decode = msgspec.msgpack.Decoder(frames.CoordinatorFrame).decode
+_decode = create_frame_decoder(frames.CoordinatorFrame)
 
 
 class ProcessBackend:
@@ -212,6 +211,8 @@ class ProcessBackend:
     def _handle_frame(self, host: int, header: memoryview, payload: memoryview) -> None:
         frame = _decode(header)
         if isinstance(frame, frames.HostFailure):
+            if frame.split_labels is not None:
+                raise CohortSplitError(frame.message, frame.split_labels)
             raise (
                 HostDiskFullError(frame.message, host)
                 if frame.is_disk_full

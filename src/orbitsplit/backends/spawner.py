@@ -7,10 +7,10 @@ from typing import Any, Protocol
 
 from orbitsplit.backends.assignment import Assignment
 from orbitsplit.backends.blob_connection import can_share_blobs
+from orbitsplit.backends.cohort_files import open_run_files
 from orbitsplit.backends.descriptions import describe_process
 from orbitsplit.backends.forking import ChildTable
 from orbitsplit.backends.frames import StartJob
-from orbitsplit.backends.host_files import RunFiles
 from orbitsplit.backends.host_process import HostProcess, count_free_descriptors
 from orbitsplit.backends.hosted_job import JobInputs
 from orbitsplit.backends.peers import UnixPeers
@@ -93,7 +93,7 @@ class ForkSpawner:
         world, placement, run_directory = assignment = self._assignment
         poller = Poller(can_share_blobs(world))
         descriptor_count = count_free_descriptors(placement.host_count, poller.shares_blobs) // 2
-        create_storage = partial(RunFiles, world, run_directory, descriptor_count)
+        create_storage = partial(open_run_files, world, run_directory, descriptor_count)
         with open_short_path(self._socket_directory.path) as directory:
             process = HostProcess(
                 poller,

@@ -21,10 +21,11 @@ from orbitsplit.backends.assignment import (
     LearnerReader,
     write_assignment,
 )
+from orbitsplit.backends.cohort_files import open_run_files
 from orbitsplit.backends.descriptions import describe_process
 from orbitsplit.backends.forking import fork_children
 from orbitsplit.backends.frames import StartJob
-from orbitsplit.backends.host_files import RunFiles, create_history_logs
+from orbitsplit.backends.host_files import create_history_logs
 from orbitsplit.backends.host_migration import HostMigration, create_pid_table, open_pid_table
 from orbitsplit.backends.host_process import HostProcess, count_free_descriptors
 from orbitsplit.backends.hosted_job import JobInputs
@@ -104,7 +105,9 @@ def _serve_jobs(
         assignment = reader.read_assignment(path, call_plugin)
         descriptor_limit = descriptor_count // MAX_SHARED_JOB_COUNT
         world, _, run_directory = assignment
-        create_storage = partial(RunFiles, world, run_directory, descriptor_limit, request_wakeup)
+        create_storage = partial(
+            open_run_files, world, run_directory, descriptor_limit, request_wakeup
+        )
         return JobInputs(assignment, create_storage, [])
 
     stream.close()

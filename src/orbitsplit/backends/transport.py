@@ -12,6 +12,8 @@ from typing import Any
 
 import msgspec
 
+from orbitsplit.records.member_values import create_frame_encoder
+
 MAX_POLL_TIMEOUT_S = 2_000_000.0  # `poll` and sockets take milliseconds in an int32.
 READ_BYTES = 1 << 12  # The rest of a longer frame is read straight into its own memory.
 MAX_RETAINED_SEND_BYTES = 1 << 18
@@ -25,7 +27,7 @@ _PREFIX = struct.Struct("<QQ")  # the lengths of the header, and of the payload 
 _pack_prefix, _unpack_prefix = _PREFIX.pack_into, _PREFIX.unpack_from
 _PREFIX_BYTE_COUNT, _EPOLLOUT = _PREFIX.size, select.EPOLLOUT
 _NO_PAYLOAD = memoryview(b"")
-_encode_into = msgspec.msgpack.Encoder().encode_into
+_encode_into = create_frame_encoder().encode_into
 
 Buffer = bytes | bytearray | memoryview
 FrameHandler = Callable[[memoryview, memoryview], None]

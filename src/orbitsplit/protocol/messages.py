@@ -1,6 +1,7 @@
 """Every message on a link to, from or between satellites. Messages are immutable.
 
 A large `bytes` value may be a shared one, which `records/shared_blobs.py` describes.
+In a cohort, a `MemberBytes` holds each member's value (`records/member_values.py`).
 """
 
 from collections.abc import Callable
@@ -21,6 +22,7 @@ from orbitsplit.protocol.consensus.record import (
     VersionInfo,
 )
 from orbitsplit.protocol.stored import StoredVersion
+from orbitsplit.records.member_values import MemberBytes, get_member_encoder
 
 # A planned change of aggregator: a handoff moves the open round, and a rotation commits it first.
 Mechanism = Literal["handoff", "rotation"]
@@ -62,12 +64,12 @@ DIGEST_PREFIX_BYTE_COUNT = 8  # On the slowest links, a whole digest delays an u
 class ContributionHeader(Value, frozen=True):
     relay: int
     base_version: int
-    payload_digest: bytes
+    payload_digest: MemberBytes
     byte_count: int
     clip_count: int
     defect: str | None  # the relay found non-finite or out-of-range values
     # Of a partial sum, each contribution's relay and digest. The other fields then describe the sum.
-    entries: tuple[tuple[int, bytes], ...] = ()
+    entries: tuple[tuple[int, MemberBytes], ...] = ()
 
     def get_key(self) -> PayloadKey:
         return self.relay, self.base_version, self.payload_digest
@@ -80,7 +82,7 @@ class ContributionHeader(Value, frozen=True):
         ] or [self]
 
     def has_prefix(self, digest_prefix: bytes) -> bool:
-        return self.payload_digest.startswith(digest_prefix)
+        return self.payload_digest[: len(digest_prefix)] == digest_prefix
 
 
 # Relay to gateway. A gateway holds one request per relay, until the pass ends.
@@ -112,7 +114,7 @@ class CancelRequest(Message, frozen=True):
 class UploadPart(Message, frozen=True):
     header: ContributionHeader
     offset: int
-    data: bytes
+    data: MemberBytes
 
 
 # Relay to aggregator, through a gateway.
@@ -122,7 +124,7 @@ class Submission(Message, frozen=True):
     """A query for a contribution's outcome. The aggregator adds the `payload` that it assembled."""
 
     header: ContributionHeader
-    payload: bytes | None = None
+    payload: MemberBytes | None = None
 
 
 class ReservationRequest(Value, frozen=True):
@@ -146,12 +148,12 @@ class VersionPart(Message, frozen=True):
     info: VersionInfo | None  # only with the first byte
     byte_count: int
     offset: int
-    data: bytes
+    data: MemberBytes
     next_version_us: int  # no later version is scheduled before this time
 
 
 class UploadGrant(Message, frozen=True):
-    digest_prefix: bytes  # of the payload
+    digest_prefix: MemberBytes  # of the payload
     byte_count: int
     finish_us: int  # the gateway's estimate
     is_urgent: bool = False
@@ -167,7 +169,7 @@ class MissingBytes(Message, frozen=True):
     """A contribution has no outcome yet, because the aggregator lacks bytes in this range."""
 
     relay: int
-    digest_prefix: bytes
+    digest_prefix: MemberBytes
     start: int
     end: int
 
@@ -209,7 +211,7 @@ class VersionQuery(Message, frozen=True, omit_defaults=True):
 
 class VersionReply(Message, frozen=True, omit_defaults=True):
     info: VersionInfo
-    file: bytes | None  # None: the gateway already has it
+    file: MemberBytes | None  # None: the gateway already has it
     current_until_us: int
     offset: int = 0  # of `file`, which may be one of several parts
     rest_byte_count: int = 0  # after that part
@@ -247,21 +249,21 @@ class AggregatorQuery(Message, frozen=True):
 
 
 # By digest, the indices of the parts that have arrived of each incomplete blob.
-MissingBlobs = dict[bytes, tuple[int, ...]]
+MissingBlobs = dict[MemberBytes, tuple[int, ...]]
 
 
 class Write(Message, frozen=True):
     """`blobs` omits those that the receiver has, and those that follow as BlobPart."""
 
     record: Record
-    blobs: dict[bytes, bytes]
+    blobs: dict[MemberBytes, MemberBytes]
 
 
 class BlobPart(Message, frozen=True):
-    digest: bytes
+    digest: MemberBytes
     index: int
     part_count: int
-    data: bytes
+    data: MemberBytes
 
 
 class Heartbeat(Message, frozen=True, omit_defaults=True):
@@ -299,7 +301,7 @@ class Probe(Message, frozen=True):
 class LinkTest(Message, frozen=True, omit_defaults=True):
     """Bulk traffic without content, which shows whether the sender's links still carry any."""
 
-    padding: bytes
+    padding: MemberBytes
     repeat_count: int = 0
 
 
@@ -311,7 +313,7 @@ class LinkTestReply(Message, frozen=True, omit_defaults=True):
 class RateTest(Message, frozen=True):
     """Bulk traffic without a reply. Its time in the sender's queue shows the link's real rate."""
 
-    padding: bytes
+    padding: MemberBytes
 
 
 class RateProbe(Message, frozen=True):
@@ -438,7 +440,7 @@ class RoundStatus(Message, frozen=True):
     confirmed_us: int
     latest: VersionInfo
     next_version_us: int  # no later version is scheduled before this time
-    outcomes: bytes  # as in the record: each relay's last one
+    outcomes: MemberBytes  # as in the record: each relay's last one
     earlier_outcomes: tuple[Outcome, ...]  # of lower bases, which relays have asked about
     silent_stations: tuple[int, ...]  # Upward routes avoid them.
 
@@ -491,7 +493,7 @@ class CustodyRequest(UploadRequest, frozen=True):
 class UploadDeferred(Message, frozen=True):
     """The carrier cannot take the upload before `retry_us`, nor deliver it before `arrival_us`."""
 
-    digest_prefix: bytes
+    digest_prefix: MemberBytes
     retry_us: int
     arrival_us: int
 
@@ -499,7 +501,7 @@ class UploadDeferred(Message, frozen=True):
 class PendingReceipt(Message, frozen=True):
     """A carrier has stored this range of a payload. That is no acknowledgement."""
 
-    digest_prefix: bytes
+    digest_prefix: MemberBytes
     start: int
     end: int
     arrival_us: int  # at a station, as planned
@@ -513,7 +515,7 @@ class Bundle(Value, frozen=True):
 
     header: ContributionHeader
     offset: int
-    data: bytes
+    data: MemberBytes
     is_query: bool = False  # The relay asks for the outcome even if a later base has one.
     visited: tuple[int, ...] = ()  # the carriers since the start of its detour
     is_summable: bool = False  # It is the only copy (`custody/partial_sums.py`).
@@ -595,7 +597,7 @@ FRAME_OVERHEAD_BYTES = 24
 MIN_BULK_BYTES = 1 << 16  # From this size on, MessagePack gives bytes a length field of 4 bytes.
 _LENGTH_FIELD_GROWTH = 3  # against the length field of no bytes
 _HEADER_TYPES = frozenset((UploadRequest, CustodyRequest, UploadPart, Submission))
-_encoder = msgspec.msgpack.Encoder()
+_encode = get_member_encoder(0)  # A cohort's members have values of equal lengths.
 
 
 def map_bulk(message: Any, convert: Callable[[bytes], bytes]) -> Any:
@@ -634,4 +636,4 @@ def measure_message(message: LinkMessage | SatelliteMessage) -> int:
         byte_count += len(data) + _LENGTH_FIELD_GROWTH
         return b""
 
-    return len(_encoder.encode(map_bulk(message, count_bulk))) + byte_count
+    return len(_encode(map_bulk(message, count_bulk))) + byte_count

@@ -16,6 +16,7 @@ from orbitsplit.records.events import (
     TermStarted,
     VotersChanged,
 )
+from orbitsplit.records.member_values import MemberBytes, MemberFloat
 
 
 class WriteObserved(Row, tag=100):
@@ -53,11 +54,13 @@ class VersionPublished(Row, tag=103):
 
     satellite: int
     version: StoredVersion
-    merged_sum: bytes
-    state: bytes
+    merged_sum: MemberBytes
+    state: MemberBytes
     training_loss: float | None = None  # which the observer adds
-    local_states: dict[int, bytes] | None = None  # likewise, by relay
-    payload_blobs: tuple[bytes, ...] = ()  # with a robust aggregation, unless published before
+    local_states: dict[int, MemberBytes] | None = None  # likewise, by relay
+    payload_blobs: tuple[
+        MemberBytes, ...
+    ] = ()  # with a robust aggregation, unless published before
 
     def list_payloads(self) -> list[bytes]:
         """Return those of `payload_blobs`, in the manifest's order."""
@@ -77,14 +80,14 @@ class RelayObserved(Row, tag=105):
     relay: int
     activity: str
     # Of the contribution that it submits: the base version, the payload's digest and the loss.
-    contribution_loss: tuple[int, bytes, float] | None = None
+    contribution_loss: tuple[int, MemberBytes, MemberFloat] | None = None
     refused_base_version: int | None = None  # It has just learned of a refusal for a defect.
 
 
 class PayloadCreated(Row, tag=106):
     relay: int
     base_version: int
-    payload: bytes
+    payload: MemberBytes
 
 
 class CorruptionDetected(Row, tag=107):
@@ -120,8 +123,8 @@ class LocalStateObserved(Row, tag=121):
     """
 
     relay: int
-    contribution: tuple[int, bytes] | None  # its base version and payload digest
-    state: bytes
+    contribution: tuple[int, MemberBytes] | None  # its base version and payload digest
+    state: MemberBytes
 
 
 Observation = (

@@ -16,6 +16,13 @@ from orbitsplit.protocol.consensus.record import (
     prefix_digest,
     strip_digest,
 )
+from orbitsplit.records.member_values import (
+    MemberBytes,
+    MemberValues,
+    group_members,
+    map_members,
+    require_agreement,
+)
 
 Reader = Callable[[str], bytes | None]
 _BLOB_KEY = re.compile("blob/([0-9a-f]{64})")
@@ -24,16 +31,22 @@ _VERSION_KEY = re.compile("version/([0-9]{6,})")
 
 class StoredVersion(Value, frozen=True):
     info: VersionInfo
-    file: bytes
-    manifest: bytes
+    file: MemberBytes
+    manifest: MemberBytes
 
 
 def format_blob_key(digest: bytes) -> str:
+    if isinstance(digest, MemberValues):
+        return group_members(list(map(format_blob_key, digest.members)))
     return sys.intern(f"blob/{digest.hex()}")  # The disks of one process then share it.
 
 
 def parse_blob_keys(keys: Iterable[str]) -> list[bytes]:
     """Return the digests of those `keys` that name a blob, in ascending order."""
+    return map_members(_parse_blob_keys, keys if isinstance(keys, MemberValues) else list(keys))
+
+
+def _parse_blob_keys(keys: Iterable[str]) -> list[bytes]:
     return sorted(bytes.fromhex(match[1]) for match in map(_BLOB_KEY.fullmatch, keys) if match)
 
 
@@ -43,6 +56,8 @@ def format_version_key(number: int) -> str:
 
 def parse_version_keys(keys: Iterable[str]) -> list[int]:
     """Return the numbers of those `keys` that name an archived version."""
+    if isinstance(keys, MemberValues):
+        return require_agreement(list(map(parse_version_keys, keys.members)), "an archive")
     return [int(match[1]) for match in map(_VERSION_KEY.fullmatch, keys) if match]
 
 

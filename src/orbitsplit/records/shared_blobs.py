@@ -18,6 +18,7 @@ from typing import cast
 
 import numpy as np
 
+from orbitsplit.records.member_values import MemberValues, group_members, map_members
 from orbitsplit.records.memory_files import create_memory_file
 from orbitsplit.records.partial_versions import Buffer, hash_blob
 
@@ -45,6 +46,8 @@ _open_files = weakref.WeakValueDictionary[int, BlobFile]()  # by inode
 
 def create_blob(data: Buffer) -> bytes:
     """Return an immutable value that equals `data`, and that is shared if it is large."""
+    if isinstance(data, MemberValues):
+        return group_members(list(map(create_blob, data.members)))
     if len(data) < MIN_SHARED_BYTE_COUNT or get_file(data) or not _can_open_file():
         return retain_blob(data)
     descriptor = create_memory_file("blob")
@@ -99,6 +102,8 @@ def get_range(file: BlobFile, data: Buffer) -> tuple[int, int]:
 def join_blobs(parts: Sequence[bytes]) -> bytes:
     """Like `b"".join`, but consecutive ranges of one shared value are not copied."""
     parts = [part for part in parts if part]
+    if MemberValues in map(type, parts):
+        return map_members(join_blobs, parts)
     if parts and (file := get_file(parts[0])) and all(get_file(part) is file for part in parts):
         ranges = [get_range(file, part) for part in parts]
         if all(first[1] == second[0] for first, second in itertools.pairwise(ranges)):
@@ -108,6 +113,8 @@ def join_blobs(parts: Sequence[bytes]) -> bytes:
 
 def compute_digest(data: Buffer) -> bytes:
     """Return `hash_blob(data)`, which each process computes only once for a whole shared value."""
+    if isinstance(data, MemberValues):
+        return group_members(list(map(compute_digest, data.members)))
     if (file := get_file(data)) and len(data) == len(file):
         return file.digest
     return hash_blob(data)

@@ -6,6 +6,7 @@ Saving changes no node's state, so a job's history does not depend on when it wa
 from msgspec import Raw
 from msgspec.structs import replace
 
+from orbitsplit.records.member_values import list_members
 from orbitsplit.simulation import control
 from orbitsplit.simulation.backend import Backend
 from orbitsplit.simulation.main_loop import JobObserver, Simulation
@@ -14,7 +15,7 @@ from orbitsplit.simulation.sensor_group import format_group_name
 from orbitsplit.simulation.state_codec import list_world_references
 from orbitsplit.simulation.state_files import (
     INDEX_NAME,
-    StateReader,
+    StateLoader,
     StateWriter,
     UnitFile,
     format_body_name,
@@ -28,8 +29,10 @@ MAIN_LOOP_UNIT_NAME = "main-loop"
 MAX_BODY_REQUEST_COUNT = 3  # no barrier waits for a body, but each takes a round trip
 
 
-def save_simulation(simulation: Simulation, files: Files, directory: str) -> list[UnitFile] | None:
-    """Write the units of `simulation` to `directory`, and return their files without the states.
+def save_simulation(
+    simulation: Simulation, files: Files, directory: str
+) -> list[list[UnitFile]] | None:
+    """Write the units of `simulation` to `directory`. Return each member's files, without the states.
 
     Return None if the checkpoint is incomplete, because a process has died or a body is late.
     """
@@ -40,12 +43,14 @@ def save_simulation(simulation: Simulation, files: Files, directory: str) -> lis
     if simulation.replace_dead_hosts():
         return None
     references = _list_references(world, backend, simulation.observer)
-    StateWriter(files, directory, references, set()).write_unit(MAIN_LOOP_UNIT_NAME, simulation)
-    units = _index_units(world, files, directory)
-    keys = [key for unit in units for key in unit.body_keys]
+    StateWriter(files, directory, references).write_unit(MAIN_LOOP_UNIT_NAME, simulation)
+    members = list_members(files)
+    units = [_index_units(world, member, directory) for member in members]
+    keys = [key for unit in units[0] for key in unit.body_keys]
+    names = [format_body_name(directory, key) for key in keys]
     for _ in range(MAX_BODY_REQUEST_COUNT):
         backend.apply_commands(now_us, [control.SaveBodies(directory, keys)])
-        if all(files.read_file(format_body_name(directory, key)) for key in keys):
+        if all(member.read_file(name) for member in members for name in names):
             return units
     return None
 
@@ -54,8 +59,8 @@ def restore_simulation(
     world: World, backend: Backend, observer: JobObserver, files: Files, directory: str
 ) -> Simulation:
     """Return the simulation in `directory`, whose nodes now run on the new `backend`."""
-    reader = StateReader(files, directory, _list_references(world, backend, observer))
-    simulation: Simulation = reader.read_unit(MAIN_LOOP_UNIT_NAME)[0]
+    loader = StateLoader(files, directory, _list_references(world, backend, observer))
+    simulation: Simulation = loader.load_unit(MAIN_LOOP_UNIT_NAME)
     simulation.faults.load_scenario()
     simulation.reserve_time()
     command = control.RestoreState(directory, simulation.supervisor.command_log)

@@ -5,6 +5,7 @@ from orbitsplit.protocol.messages import ContributionHeader
 from orbitsplit.protocol.training.sensor import list_unsent_activations
 from orbitsplit.records import events
 from orbitsplit.records.events import Row, StepRow
+from orbitsplit.records.member_values import list_members, map_members
 from orbitsplit.simulation.storage import Storage
 
 STEP_OUTCOMES = (events.StepApplied, events.StepRefused, events.StepAbandoned)
@@ -27,6 +28,12 @@ def close_contributions(
 
     The history has no digest of steps that were completed but never sent, so that digest is empty.
     """
+    map_members(_close_contributions, storage, name, time_us, reason, retained)
+
+
+def _close_contributions(
+    storage: Storage, name: str, time_us: int, reason: str, retained: ContributionHeader | None
+) -> None:
     open_relays: dict[tuple[int, bytes], int] = {}  # by base version and payload digest
     decided: set[tuple[int, bytes]] = set()  # a rolled-back disk can send such work again
     for row in storage.read_log(name):
@@ -56,6 +63,11 @@ def close_contributions(
 
 def close_steps(environment: Environment, storage: Storage, name: str, time_us: int) -> None:
     """Record as abandoned each open step in a log whose writer was killed."""
+    for member in list_members(storage):
+        _close_steps(environment, member, name, time_us)
+
+
+def _close_steps(environment: Environment, storage: Storage, name: str, time_us: int) -> None:
     open_rows: dict[int, StepRow] = {}
     repeated_byte_counts: dict[int, int] = {}
     for row in storage.read_log(name):

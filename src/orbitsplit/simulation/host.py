@@ -13,6 +13,7 @@ import msgspec
 from orbitsplit.protocol.context import Effects
 from orbitsplit.protocol.messages import Write
 from orbitsplit.protocol.observations import Observation
+from orbitsplit.records.member_values import list_members
 from orbitsplit.simulation import control
 from orbitsplit.simulation.cell import Deliveries, Replies
 from orbitsplit.simulation.conditions import RUNNING, Conditions
@@ -28,7 +29,7 @@ from orbitsplit.simulation.history import close_contributions
 from orbitsplit.simulation.placement import Placement
 from orbitsplit.simulation.sensor_group import SensorGroup, format_group_name
 from orbitsplit.simulation.state_codec import list_world_references
-from orbitsplit.simulation.state_files import ArchiveCatalog, StateReader, StateWriter
+from orbitsplit.simulation.state_files import SavedContents, StateLoader, StateWriter
 from orbitsplit.simulation.storage import Storage
 from orbitsplit.simulation.world import World
 from orbitsplit.units import NEVER_US
@@ -71,8 +72,7 @@ class Host:
         self._wake_heap: list[tuple[int, int]] = []  # an entry that differs from the above is stale
         self._due: list[Driver] = []
         self.copy_failures: list[tuple[int, Observation]] = []  # for the next `run_slot`
-        self._saved_digests: set[bytes] = set()  # the blobs of the last checkpoint
-        self._catalog = ArchiveCatalog()
+        self._saved_contents = [SavedContents() for _ in list_members(storage)]
 
     def get_wake_us(self) -> int:
         heap = self._wake_heap
@@ -150,38 +150,35 @@ class Host:
 
     def _save_state(self, time_us: int, directory: str) -> None:
         references = self._list_references(has_merger="merger" in vars(self._world.learner))
-        writer = StateWriter(self._storage, directory, references, self._saved_digests)
-        writer.log_ends = self._storage.get_log_ends()
         # With frozen parameters, `versions/` has other, larger files than the archive.
-        catalog = None if self._world.learner.version_format.frozen_names else self._catalog
+        is_frozen = bool(self._world.learner.version_format.frozen_names)
+        writer = StateWriter(self._storage, directory, references, self._saved_contents, is_frozen)
+        writer.add_log_ends(self._storage)
         for node in self._nodes:
-            driver, disk = self.drivers.get(node), writer.save_disk(self._storage, node, catalog)
+            driver, disks = self.drivers.get(node), writer.save_disks(self._storage, node)
             if driver is None:
                 self._storage.close_disk(node, time_us, "intact")
             state = (driver, self._wake_times.get(node, NEVER_US))
-            writer.add_unit(self._world.node_table.format_name(node), state, disk)
+            writer.add_unit(self._world.node_table.format_name(node), state, disks)
         for index, group in self.groups.items():
             writer.add_unit(format_group_name(index), group)
         writer.flush_units()
-        self._saved_digests = writer.used_digests
 
     def _restore_state(self, time_us: int, directory: str) -> None:
-        reader, self.now_us = self._create_reader(directory), time_us
-        self._catalog = reader.catalog
+        loader = StateLoader(self._storage, directory, self._list_references(has_merger=True))
+        self.now_us = time_us
+        for contents, reader in zip(self._saved_contents, loader.readers, strict=True):
+            contents.catalog = reader.catalog
         for node in self._nodes:
-            (driver, wake_us), disk = reader.read_unit(self._world.node_table.format_name(node))
-            if disk:
-                reader.restore_disk(self._storage, node, disk)
+            driver, wake_us = loader.load_unit(name := self._world.node_table.format_name(node))
+            loader.restore_disks(self._storage, name, node)
             if driver is None:
                 self._storage.close_disk(node, time_us, "intact")
             else:
                 self.drivers[node] = driver
                 self._schedule_node(node, wake_us)
         for index in self.groups:
-            self.groups[index], _ = reader.read_unit(format_group_name(index))
-
-    def _create_reader(self, directory: str) -> StateReader:
-        return StateReader(self._storage, directory, self._list_references(has_merger=True))
+            self.groups[index] = loader.load_unit(format_group_name(index))
 
     def _list_references(self, has_merger: bool) -> dict[str, object]:
         references = list_world_references(self._world, has_merger)

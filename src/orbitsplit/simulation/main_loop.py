@@ -7,10 +7,12 @@ from typing import Protocol
 from orbitsplit.errors import JobError, MachinesLostError
 from orbitsplit.protocol import observations as o
 from orbitsplit.protocol.consensus.record import QUORUM_SIZE, Member
+from orbitsplit.protocol.messages import Write
 from orbitsplit.protocol.stored import Reader, StoredVersion
 from orbitsplit.protocol.timing import Timing
 from orbitsplit.records import events
 from orbitsplit.records.events import FaultFired, Row
+from orbitsplit.records.member_values import map_members, select_member
 from orbitsplit.simulation import control
 from orbitsplit.simulation.availability import AvailabilityRecorder
 from orbitsplit.simulation.backend import Backend
@@ -130,7 +132,8 @@ class Simulation:
                 self.faults.cancel_faults()
                 self.supervisor.apply_commands(start_us, [control.StopTraining()])
         if self.world.scenario.energy.deplete_batteries:
-            self._depletion.restore_state(start_us, past_events, self.observer.read_history())
+            history = select_member(self.observer, 0).read_history()
+            self._depletion.restore_state(start_us, past_events, history)
         self._install_record("resume" if start_us else None, ground_boot_us=start_us)
         self._settle_charges()
 
@@ -441,11 +444,8 @@ class Simulation:
 
     def _install_record(self, reason: str | None, ground_boot_us: int) -> None:
         world, node_table, now_us = self.world, self.world.node_table, self.now_us
-        write = (
-            find_highest_record(self.observer.list_disks(), self.observer.read_history())
-            if reason
-            else None
-        ) or create_first_write(world)
+        write = map_members(_find_surviving_write, self.observer) if reason else None
+        write = write or create_first_write(world)
         if reason:
             self.observer.record_event(events.ColdStarted(now_us, reason))
             if reason == "resume":
@@ -453,8 +453,7 @@ class Simulation:
             limit = (
                 world.scenario.round.get_max_staleness() if node_table.has_carriers else NEVER_US
             )
-            check_against_history(write.record, self.observer.read_history(), limit)
-            check_latest_version(write, self.observer.has_conflicting_version)
+            map_members(_check_surviving_write, self.observer, write, limit)
         supervisor = self.supervisor
         supervisor.hold_nodes(node_table.routers, now_us)
         supervisor.hold_nodes(node_table.list_cell_nodes(), ground_boot_us)
@@ -497,6 +496,15 @@ class Simulation:
         for row in self._contact_faults.iterate_rows(self.now_us, self._check_us):
             self.observer.record_event(row)
         self.reserve_time()
+
+
+def _find_surviving_write(observer: JobObserver) -> Write | None:
+    return find_highest_record(observer.list_disks(), observer.read_history())
+
+
+def _check_surviving_write(observer: JobObserver, write: Write, carried_staleness: int) -> None:
+    check_against_history(write.record, observer.read_history(), carried_staleness)
+    check_latest_version(write, observer.has_conflicting_version)
 
 
 def _get_lookahead_us(timing: Timing) -> int:

@@ -26,6 +26,7 @@ from orbitsplit.protocol.training.steps import (
 )
 from orbitsplit.records.events import ScheduleAccepted
 from orbitsplit.records.layout import HISTORY_DIRECTORY
+from orbitsplit.records.member_values import select_member
 from orbitsplit.simulation.control import NodeRanges
 from orbitsplit.simulation.history import close_steps
 from orbitsplit.simulation.link_quality import get_sensor_link_quality
@@ -184,7 +185,8 @@ class SensorGroup:
             self._has_read_log = True
             close_steps(self._world, self._storage, self._log_name, now_us)
             if self._batteries:
-                self._batteries.apply_history(self._storage.read_log(self._log_name))
+                rows = select_member(self._storage, 0).read_log(self._log_name)
+                self._batteries.apply_history(rows)
 
     def _get_losses(self, tag: StepTag) -> RoundLosses:
         losses = self._losses.get(tag.relay)

@@ -3,6 +3,9 @@
 Unlike pickle, decoding imports nothing and runs no code of a class except a value type's
 constructor. Objects that are shared stay shared. The world's objects are stored by name, so the
 decoder's own take their place. A set's iteration order is not kept, so no result may depend on it.
+
+A cohort's graph is encoded once, with an index in place of each `MemberValues`. Each member stores
+that with its own values, so it can be restored alone, or with any members that have the same graph.
 """
 
 import dataclasses
@@ -11,7 +14,7 @@ import random
 import struct
 import sys
 from collections import deque
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from types import FunctionType, MethodType
 from typing import Any, Protocol
 
@@ -20,6 +23,7 @@ import numpy as np
 
 from orbitsplit.attributes import list_attribute_names
 from orbitsplit.protocol.messages import Packet
+from orbitsplit.records.member_values import MemberValues
 from orbitsplit.simulation.control import DetachedBody, decode_detached_body
 from orbitsplit.simulation.world import World
 
@@ -28,8 +32,8 @@ STATE_PACKAGES = ("orbitsplit.protocol.", "orbitsplit.simulation.")
 MIN_BLOB_BYTE_COUNT = 4096
 (
     _REPEAT, _REFERENCE, _TUPLE, _LIST, _DICT, _SET, _FROZENSET, _DEQUE, _BLOB, _BYTEARRAY,
-    _ARRAY, _GENERATOR, _METHOD, _VALUE, _INSTANCE, _BODY, _NUMPY_SCALAR,
-) = range(17)  # fmt: skip
+    _ARRAY, _GENERATOR, _METHOD, _VALUE, _INSTANCE, _BODY, _NUMPY_SCALAR, _MEMBER,
+) = range(18)  # fmt: skip
 _SCALAR_TYPES = frozenset((type(None), bool, int, float, str))
 _COLLECTION_TAGS: dict[type, int] = {list: _LIST, set: _SET, deque: _DEQUE}
 
@@ -63,16 +67,29 @@ def list_world_references(world: World, has_merger: bool = True) -> dict[str, ob
     return {name: value for name, value in references.items() if not isinstance(value, tuple)}
 
 
-def encode_state(root: object, references: Mapping[str, object], blobs: BlobWriter) -> EncodedState:
-    """Raise TypeError for an object that is neither state nor one of `references`."""
-    encoder = _Encoder(references, blobs)
+def encode_state(
+    root: object,
+    references: Mapping[str, object],
+    blobs: BlobWriter,
+    member_values: list[MemberValues] | None = None,
+) -> EncodedState:
+    """Raise TypeError for an object that is neither state nor one of `references`.
+
+    A cohort's `member_values` gets those that the result omits.
+    """
+    encoder = _Encoder(references, blobs, member_values)
     encoded = encoder.encode_value(root)
     classes = [(kind.__module__, kind.__name__, names) for kind, names in encoder.class_indices]
     return EncodedState(classes, encoded)
 
 
-def decode_state(state: EncodedState, references: Mapping[str, object], blobs: BlobReader) -> Any:
-    return _Decoder(state, references, blobs).decode_value(state.root)
+def decode_state(
+    state: EncodedState,
+    references: Mapping[str, object],
+    blobs: BlobReader,
+    member_values: Sequence[object] = (),
+) -> Any:
+    return _Decoder(state, references, blobs, member_values).decode_value(state.root)
 
 
 @functools.cache
@@ -102,7 +119,13 @@ def _list_state_fields(kind: type) -> tuple[str, ...] | None:
 
 
 class _Encoder:
-    def __init__(self, references: Mapping[str, object], blobs: BlobWriter) -> None:
+    def __init__(
+        self,
+        references: Mapping[str, object],
+        blobs: BlobWriter,
+        member_values: list[MemberValues] | None,
+    ) -> None:
+        self._member_values = member_values
         self._reference_names = {id(value): name for name, value in references.items()}
         self._blobs = blobs
         self._indices: dict[int, int] = {}  # by identity, in the order of first visits
@@ -141,6 +164,9 @@ class _Encoder:
     def _encode_object(self, value: Any, kind: type) -> list[Any]:
         if kind is dict:
             return [_DICT, self._encode_items(value), self._encode_items(value.values())]
+        if kind is MemberValues and self._member_values is not None:
+            self._member_values.append(value)
+            return [_MEMBER, len(self._member_values) - 1]
         if kind in _COLLECTION_TAGS:
             return [_COLLECTION_TAGS[kind], getattr(value, "maxlen", 0), *self._encode_items(value)]
         if kind is bytearray:
@@ -162,7 +188,11 @@ class _Encoder:
 
 class _Decoder:
     def __init__(
-        self, state: EncodedState, references: Mapping[str, object], blobs: BlobReader
+        self,
+        state: EncodedState,
+        references: Mapping[str, object],
+        blobs: BlobReader,
+        member_values: Sequence[object],
     ) -> None:
         self._classes = [
             (_require_state_class(getattr(sys.modules.get(module), name, name)), names)
@@ -177,6 +207,7 @@ class _Decoder:
             _BLOB: blobs.read_blob,
             _BODY: lambda *key: blobs.read_body(DetachedBody(*key)),
             _NUMPY_SCALAR: lambda dtype, data: np.frombuffer(data, dtype)[0],
+            _MEMBER: lambda index: self._add_object(member_values[index]),
             _METHOD: self._decode_method,
             _LIST: lambda _, *items: self._fill_collection([], list.extend, items),
             _SET: lambda _, *items: self._fill_collection(set(), set.update, items),

@@ -3,17 +3,18 @@
 No unit depends on the placement. Those of one process share a file, which has the first one's name,
 and the file `index` finds the others. A large value is a blob, named by its SHA-256, which all units and
 all checkpoints share. A disk's archive is only listed, because `versions/` has the same bytes.
+Each member of a cohort gets a whole checkpoint of its own.
 """
 
 import contextlib
 import zlib
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from functools import cached_property, partial
 from typing import Any
 
 import msgspec
 
-from orbitsplit.errors import JobError
+from orbitsplit.errors import CohortSplitError, JobError
 from orbitsplit.protocol.consensus.record import VersionInfo, compute_digest
 from orbitsplit.protocol.messages import SatelliteMessage
 from orbitsplit.protocol.stored import (
@@ -26,6 +27,14 @@ from orbitsplit.protocol.stored import (
     read_archived_info,
 )
 from orbitsplit.records.layout import CHECKPOINT_BLOB_DIRECTORY
+from orbitsplit.records.member_values import (
+    MemberValues,
+    group_members,
+    list_members,
+    require_agreement,
+    select_member,
+    stack_members,
+)
 from orbitsplit.records.packing import pack_words, unpack_words
 from orbitsplit.records.shared_blobs import MIN_SHARED_BYTE_COUNT, create_blob, get_file
 from orbitsplit.simulation.control import DetachedBody, NodeRanges, pack_nodes, unpack_nodes
@@ -86,12 +95,18 @@ class SavedDisk(msgspec.Struct, array_like=True):
 class UnitFile(msgspec.Struct, array_like=True):
     blob_digests: list[bytes]  # of all its units, as are the bodies
     body_keys: list[DetachedBody]
-    state: msgspec.Raw  # the first unit's `EncodedState`
+    state: msgspec.Raw  # the first unit's `_SavedState`
     disk: msgspec.Raw  # and its `SavedDisk`, or nil
     others: dict[str, tuple[msgspec.Raw, msgspec.Raw]] = {}  # by name
     log_ends: dict[str, int] = {}  # in one file of each host, from `Storage.get_log_ends`
 
 
+class _SavedState(msgspec.Struct, array_like=True):
+    common: msgspec.Raw  # an `EncodedState`
+    member_values: EncodedState | None = None  # the list of those that it omits in a cohort
+
+
+_decode_saved_state = msgspec.msgpack.Decoder(_SavedState).decode
 _decode_state = msgspec.msgpack.Decoder(EncodedState).decode
 _decode_disk = msgspec.msgpack.Decoder(SavedDisk | None).decode
 
@@ -135,21 +150,83 @@ def read_checked(files: Files, name: str, content_type: Any) -> Any:
     return decode_checked(file, content_type)
 
 
+class SavedContents:
+    """What one process has saved of one job, which its next checkpoint need not read again."""
+
+    def __init__(self) -> None:
+        self.blob_digests: set[bytes] = set()  # of the last checkpoint
+        self.catalog = ArchiveCatalog()
+
+
 class StateWriter:
-    """Writes one process's units of the checkpoint in `directory`."""
+    """Writes one process's units of the checkpoint in `directory`, for each member of `files`."""
 
     def __init__(
         self,
         files: Files,
         directory: str,
         references: Mapping[str, object],
-        stored_digests: set[bytes],
+        contents: Sequence[SavedContents] = (),
+        stores_archives: bool = False,
     ) -> None:
-        """The blobs of `stored_digests` already exist."""
+        """`contents` has one for each member. An archive is only listed, unless `stores_archives`."""
+        members = list_members(files)
+        contents = contents or [SavedContents() for _ in members]
+        self._references = references
+        self._writers = [
+            _MemberWriter(member, directory, saved, stores_archives)
+            for member, saved in zip(members, contents, strict=True)
+        ]
+
+    def add_log_ends(self, storage: Storage) -> None:
+        for writer, member in zip(self._writers, list_members(storage), strict=True):
+            writer.log_ends = member.get_log_ends()
+
+    def save_disks(self, storage: Storage, node: int) -> list[SavedDisk]:
+        """Store the blobs of each member's disk. The next unit must be that of `node`."""
+        pairs = zip(self._writers, list_members(storage), strict=True)
+        return [writer.save_disk(member, node) for writer, member in pairs]
+
+    def add_unit(self, name: str, state: object, disks: Sequence[SavedDisk] = ()) -> None:
+        """`flush_units` must follow the last one."""
+        values: list[MemberValues] | None = [] if len(self._writers) > 1 else None
+        common = _encode_raw(encode_state(state, self._references, self, values))
+        for index, writer in enumerate(self._writers):
+            own = None
+            if values is not None:
+                own = encode_state(select_member(values, index), self._references, writer)
+            writer.add_unit(name, _SavedState(common, own), disks[index] if disks else None)
+
+    def flush_units(self) -> None:
+        for writer in self._writers:
+            writer.flush_units()
+            writer.contents.blob_digests = writer.used_digests
+
+    def write_unit(self, name: str, state: object) -> None:
+        self.add_unit(name, state)
+        self.flush_units()
+
+    def write_blob(self, data: bytes) -> bytes:
+        return require_agreement([writer.write_blob(data) for writer in self._writers], "a digest")
+
+    def require_body(self, key: DetachedBody) -> None:
+        for writer in self._writers:
+            writer.require_body(key)
+
+
+def _encode_raw(value: object) -> msgspec.Raw:
+    return msgspec.Raw(msgspec.msgpack.encode(value))
+
+
+class _MemberWriter:
+    def __init__(
+        self, files: Files, directory: str, contents: SavedContents, stores_archives: bool
+    ) -> None:
         self._files = files
         self._directory = directory
-        self._references = references
-        self._stored_digests = stored_digests
+        self.contents = contents
+        self._catalog = None if stores_archives else contents.catalog
+        self._stored_digests = contents.blob_digests  # These blobs already exist.
         self._digests: dict[bytes, bytes] = {}  # by content, for values that nodes share
         self._units: dict[str, tuple[msgspec.Raw, msgspec.Raw]] = {}  # of the next file
         self._unit_digests: set[bytes] = set()
@@ -157,11 +234,8 @@ class StateWriter:
         self.used_digests: set[bytes] = set()
         self.log_ends: dict[str, int] = {}  # for the next file
 
-    def add_unit(self, name: str, state: object, disk: SavedDisk | None = None) -> None:
-        """`flush_units` must follow the last one."""
-        parts = encode_state(state, self._references, self), disk
-        encoded_state, encoded_disk = (msgspec.Raw(msgspec.msgpack.encode(part)) for part in parts)
-        self._units[name] = encoded_state, encoded_disk
+    def add_unit(self, name: str, state: _SavedState, disk: SavedDisk | None) -> None:
+        self._units[name] = _encode_raw(state), _encode_raw(disk)
         if len(self._units) == MAX_FILE_UNIT_COUNT:
             self.flush_units()
 
@@ -173,22 +247,14 @@ class StateWriter:
             write_checked(self._files, f"{self._directory}/{name}", file)
             self._units, self._unit_digests, self._unit_bodies = {}, set(), {}
 
-    def write_unit(self, name: str, state: object) -> None:
-        self.add_unit(name, state)
-        self.flush_units()
-
-    def save_disk(self, storage: Storage, node: int, catalog: ArchiveCatalog | None) -> SavedDisk:
-        """Store the disk's blobs. The next unit must be that of `node`.
-
-        Without a `catalog`, the archive is stored too.
-        """
+    def save_disk(self, storage: Storage, node: int) -> SavedDisk:
         disk = SavedDisk({}, {})
         disk.values, disk.versions = self._save_values(
-            partial(storage.read, node), set(storage.list_keys(node)), catalog
+            partial(storage.read, node), set(storage.list_keys(node))
         )
         for period, snapshot in storage.iterate_snapshots(node):
             disk.snapshots[period], disk.snapshot_versions[period] = self._save_values(
-                snapshot.read, set(snapshot.keys), catalog
+                snapshot.read, set(snapshot.keys)
             )
         return disk
 
@@ -202,10 +268,8 @@ class StateWriter:
     def require_body(self, key: DetachedBody) -> None:
         self._unit_bodies[key] = None
 
-    def _save_values(
-        self, read: Reader, keys: set[str], catalog: ArchiveCatalog | None
-    ) -> tuple[SavedValues, NodeRanges]:
-        versions = catalog.take_versions(self._files, read, keys) if catalog else []
+    def _save_values(self, read: Reader, keys: set[str]) -> tuple[SavedValues, NodeRanges]:
+        versions = self._catalog.take_versions(self._files, read, keys) if self._catalog else []
         values: SavedValues = {}
         for key in sorted(keys):
             digests = parse_blob_keys([key])
@@ -228,8 +292,36 @@ class StateWriter:
         return digest
 
 
+class StateLoader:
+    """Restores units of the checkpoint in `directory`, from that of each member of `files`."""
+
+    def __init__(self, files: Files, directory: str, references: Mapping[str, object]) -> None:
+        self._references = references
+        self.readers = [StateReader(own, directory, references) for own in list_members(files)]
+
+    def load_unit(self, name: str) -> Any:
+        """Raise CohortSplitError unless the members have saved the same execution."""
+        states = [reader.read_state(name) for reader in self.readers]
+        if len(states) > 1 and not all(state.member_values for state in states):
+            raise CohortSplitError("a member has saved its checkpoint alone")
+        common = require_agreement([bytes(state.common) for state in states], "their states")
+        columns = map(StateReader.decode_member_values, self.readers, states)
+        values = list(map(group_members, zip(*columns, strict=True)))
+        return decode_state(_decode_state(common), self._references, self, values)
+
+    def restore_disks(self, storage: Storage, name: str, node: int) -> None:
+        for reader, member in zip(self.readers, list_members(storage), strict=True):
+            reader.restore_disk(member, name, node)
+
+    def read_blob(self, digest: bytes) -> bytes:
+        return self.readers[0].read_blob(digest)
+
+    def read_body(self, key: DetachedBody) -> object:
+        return stack_members([reader.read_body(key) for reader in self.readers])
+
+
 class StateReader:
-    """Reads units of the checkpoint in `directory`."""
+    """Reads one job's files of the checkpoint in `directory`."""
 
     def __init__(self, files: Files, directory: str, references: Mapping[str, object]) -> None:
         self._files = files
@@ -239,9 +331,12 @@ class StateReader:
         self._units: dict[str, tuple[msgspec.Raw, msgspec.Raw]] = {}  # of the last file
         self.catalog = ArchiveCatalog()
 
-    def read_unit(self, name: str) -> tuple[Any, SavedDisk | None]:
-        state, disk = self._find_unit(name)
-        return decode_state(_decode_state(state), self._references, self), _decode_disk(disk)
+    def read_state(self, name: str) -> _SavedState:
+        return _decode_saved_state(self._find_unit(name)[0])
+
+    def decode_member_values(self, state: _SavedState) -> list[object]:
+        values = state.member_values
+        return decode_state(values, self._references, self) if values else []
 
     def read_disk_values(self, name: str) -> dict[str, bytes]:
         """Return the content of a node's disk. Unlike its state, any build can read that."""
@@ -261,7 +356,9 @@ class StateReader:
         names: dict[str, str] = read_checked(self._files, name, dict[str, str])
         return names
 
-    def restore_disk(self, storage: Storage, node: int, disk: SavedDisk) -> None:
+    def restore_disk(self, storage: Storage, name: str, node: int) -> None:
+        if (disk := _decode_disk(self._find_unit(name)[1])) is None:
+            return
         snapshots = {
             period: dict(self._load_values(saved, disk.snapshot_versions[period]))
             for period, saved in disk.snapshots.items()

@@ -1,8 +1,11 @@
 """The training loss of each version. Relays show theirs to the observer, so no link carries it."""
 
+import operator
+
 from orbitsplit.protocol.consensus.record import decode_manifest
 from orbitsplit.protocol.observations import RelayObserved
 from orbitsplit.protocol.stored import StoredVersion
+from orbitsplit.records.member_values import map_members
 
 
 class TrainingLosses:
@@ -24,7 +27,8 @@ class TrainingLosses:
         for entry in decode_manifest(version.manifest):
             loss = self._losses.pop((entry.relay, entry.base_version, entry.payload_digest), None)
             if loss is not None:
-                total, clip_count = total + entry.clip_count * loss, clip_count + entry.clip_count
+                total += map_members(operator.mul, entry.clip_count, loss)
+                clip_count += entry.clip_count
         min_base = version.info.number - self._max_staleness
         self._losses = {key: loss for key, loss in self._losses.items() if key[1] >= min_base}
-        return total / clip_count if clip_count else None
+        return map_members(operator.truediv, total, clip_count) if clip_count else None

@@ -10,10 +10,17 @@ import msgspec
 from orbitsplit.backends.blob_connection import get_local_connection_type
 from orbitsplit.backends.peers import connect_when_listening
 from orbitsplit.backends.transport import Connection, Poller
-from orbitsplit.backends.workers.frames import RoundKey, RoundRequest, RoundResult, VersionRequest
+from orbitsplit.backends.workers.frames import (
+    RoundKey,
+    RoundRequest,
+    RoundResult,
+    VersionRequest,
+    join_results,
+)
 from orbitsplit.backends.workers.halves import JoinedHalves, LearnerSource
 from orbitsplit.backends.workers.pool import SOCKET_NAME
-from orbitsplit.records.shared_blobs import compute_digest
+from orbitsplit.records.member_values import list_members
+from orbitsplit.records.shared_blobs import join_blobs
 
 ResultHandler = Callable[[RoundResult, memoryview], None]
 _decode = msgspec.msgpack.Decoder(RoundResult | VersionRequest).decode
@@ -30,10 +37,12 @@ class InlineClient:
         self._handle_result = handle_result
 
     def submit_round(self, request: RoundRequest, version_file: bytes) -> None:
-        result, payload = request.reject_version(), b""
-        if compute_digest(version_file) == request.version_digest:
-            result, payload = self._halves.compute_request(request, version_file)
-        self._handle_result(result, memoryview(payload))
+        result, payloads = request.reject_version(), [b""]
+        if request.has_version(file := join_blobs(list_members(version_file))):
+            result, payloads = join_results(
+                [self._halves.compute_request(*member) for member in request.split_members(file)]
+            )
+        self._handle_result(result, memoryview(join_blobs(payloads)))
 
 
 class PoolClient:
@@ -73,7 +82,7 @@ class PoolClient:
             del self._pending[frame.key]
             self._handle_result(frame, payload)
         elif entry := self._pending.get(frame.key):
-            self._get_connection().send_frame(entry[0], [entry[1]])
+            self._get_connection().send_frame(entry[0], list_members(entry[1]))
 
     def _handle_close(self) -> None:
         self._connection = None

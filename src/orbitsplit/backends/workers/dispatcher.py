@@ -9,7 +9,7 @@ from collections import deque
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
-from typing import Protocol
+from typing import Protocol, cast
 
 import msgspec
 
@@ -24,7 +24,7 @@ from orbitsplit.backends.workers.frames import (
 from orbitsplit.backends.workers.versions import BaseVersionCache
 from orbitsplit.backends.workers.worker import CACHE_BYTE_COUNT
 from orbitsplit.learning.memory import MIN_LARGE_VERSION_BYTE_COUNT, use_huge_pages
-from orbitsplit.records.shared_blobs import compute_digest, retain_blob
+from orbitsplit.records.shared_blobs import retain_blob
 
 DISPATCHER_CACHE_BYTE_COUNT = 32 << 20
 MAX_ATTEMPT_COUNT = 8
@@ -157,7 +157,7 @@ class Dispatcher:
 
     def _accept_request(self, client: Connection, request: RoundRequest, file: memoryview) -> None:
         digest = request.version_digest
-        if file and compute_digest(file) != digest:
+        if file and not request.has_version(cast(bytes, file)):
             for entry in self._incomplete.pop(digest, ()):
                 entry.client.send_frame(entry.request.reject_version())
         elif file:  # the answer to a VersionRequest

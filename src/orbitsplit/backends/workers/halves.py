@@ -24,6 +24,7 @@ from orbitsplit.learning.training.rounds import (
     iterate_fronts,
     measure_memory,
 )
+from orbitsplit.records.member_values import list_members
 from orbitsplit.records.memory_files import create_memory_file
 from orbitsplit.records.shared_blobs import compute_digest, create_blob
 
@@ -58,13 +59,18 @@ class JoinedHalves:
         return result, payload
 
     def _compute_update(self, request: RoundRequest, file: bytes) -> Update:
-        learner, plan = self._get_learner(request.job, request.plan.base_version), request.plan
+        learner, plan = self._select_learner(request), request.plan
         byte_count = measure_memory(learner, plan)
         if len(self._memory) < byte_count:
             self._memory = _allocate_aligned(byte_count)
         buffers = divide_memory(self._memory, learner, plan)
         fronts = _record_steps(iterate_fronts(learner, plan, buffers))
         return compute_round(learner, file, plan, buffers, fronts)
+
+    def _select_learner(self, request: RoundRequest) -> Learner:
+        return list_members(self._get_learner(request.job, request.plan.base_version))[
+            request.member
+        ]
 
     def _read_cpu_time(self) -> float:
         return time.process_time()
@@ -98,7 +104,7 @@ class SplitHalves(JoinedHalves):
         return time.process_time() + time.clock_gettime(self._child_clock)
 
     def _open_round(self, request: RoundRequest) -> tuple[Learner, memoryview, SensorBuffers]:
-        learner, plan = self._get_learner(request.job, request.plan.base_version), request.plan
+        learner, plan = self._select_learner(request), request.plan
         byte_count = measure_memory(learner, plan)
         if not request.uses_shared_memory:
             memory = _allocate_aligned(byte_count)

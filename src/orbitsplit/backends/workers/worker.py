@@ -6,14 +6,14 @@ import msgspec
 
 from orbitsplit.backends.blob_connection import get_local_connection_type
 from orbitsplit.backends.transport import Poller
-from orbitsplit.backends.workers.frames import RoundResult, decode_request
+from orbitsplit.backends.workers.frames import RoundResult, decode_request, join_results
 from orbitsplit.backends.workers.halves import JoinedHalves, LearnerSource, SplitHalves
 from orbitsplit.backends.workers.priority import lower_priority
 from orbitsplit.backends.workers.versions import BaseVersionCache
 from orbitsplit.errors import JobError, describe_failure, is_caused_by_full_disk
 from orbitsplit.learning.memory import MIN_LARGE_VERSION_BYTE_COUNT, use_huge_pages
 from orbitsplit.records.packing import pack_value
-from orbitsplit.records.shared_blobs import MIN_SHARED_BYTE_COUNT, compute_digest, retain_blob
+from orbitsplit.records.shared_blobs import MIN_SHARED_BYTE_COUNT, retain_blob
 
 CACHE_BYTE_COUNT = 6 << 20  # The dispatcher keeps a cache of this size for each worker.
 
@@ -33,22 +33,27 @@ def run_worker(
     def handle_request(header: memoryview, version_file: memoryview) -> None:
         request = decode_request(header)
         file = versions.add_file(request.version_digest, retain_blob(version_file))
-        if version_file and compute_digest(file) != request.version_digest:
+        if version_file and not request.has_version(file):
             raise JobError(request.reject_version().failure)  # A new worker gets the file again.
         if len(file) >= MIN_LARGE_VERSION_BYTE_COUNT:
             use_huge_pages()
         try:
-            result, payload = _pack_result(*halves.compute_request(request, file))
+            result, payloads = join_results(
+                [
+                    _pack_result(*halves.compute_request(*member))
+                    for member in request.split_members(file)
+                ]
+            )
         except (Exception, SystemExit) as error:
-            result, payload = (
+            result, payloads = (
                 RoundResult(
                     request.key,
                     failure=describe_failure(error),
                     is_disk_full=is_caused_by_full_disk(error),
                 ),
-                b"",
+                [b""],
             )
-        connection.send_frame(result, [payload])
+        connection.send_frame(result, payloads)
         connection.flush_backlog()
 
     connection = get_local_connection_type(poller)(stream, poller, handle_request)

@@ -55,6 +55,8 @@ class Checkpoint(msgspec.Struct, kw_only=True):
     # Blobs with the evaluations, in chunks. Checkpoints share all but the last.
     evaluation_digests: list[bytes] = []
     contact_position: ContactPosition = ContactPosition()
+    # It is from the slot of a commit at which only some members of a cohort stop. A restore decides.
+    is_stop_undecided: bool = False
 
     def list_paths(self) -> list[str]:
         """Return its files, its blobs and the logs that it covers, relative to the run."""

@@ -19,8 +19,10 @@ from orbitsplit.experiment.job.checkpoint_retention import is_span_uncovered
 from orbitsplit.experiment.job.checkpoint_store import Checkpoint, CheckpointStore
 from orbitsplit.experiment.job.durability import LogSyncer
 from orbitsplit.experiment.job.results import Results
+from orbitsplit.records.member_values import group_members
 from orbitsplit.simulation.checkpoint import save_simulation
 from orbitsplit.simulation.main_loop import Simulation
+from orbitsplit.simulation.state_files import UnitFile
 from orbitsplit.user_code.workspace import save_current_artifacts
 
 # After an interruption another is likely, and after an incomplete checkpoint one is overdue.
@@ -66,10 +68,13 @@ class Checkpointer:
         self._version_count = len(results.versions)  # after the last slot
         self._pending: PendingCheckpoint | None = None
         self._schedule_checkpoint(is_soon=is_resumed, cost_s=0.0)
+        self.members = [self]  # In a cohort, the first member's saves those of all.
         self.checkpoint_count = 0
         self.total_time_s = 0.0  # for which the job has waited
 
-    def save_if_due(self, simulation: Simulation, has_unplanned_faults: bool) -> None:
+    def save_if_due(
+        self, simulation: Simulation, has_unplanned_faults: bool, is_stop_undecided: bool = False
+    ) -> None:
         started_s = time.monotonic()
         has_committed = len(self._results.versions) > self._version_count
         self._version_count = len(self._results.versions)
@@ -80,45 +85,38 @@ class Checkpointer:
         store, now_us = self._store, simulation.now_us
         if (started_s < due_s and not has_committed) or simulation.is_stop_pending():
             return
-        self.finish_commit(timeout_s=0)
+        for member in self.members:
+            member.finish_commit(timeout_s=0)
         is_span_due = is_span_uncovered(store.checkpoints, self._version_count)
         if started_s < due_s and not (is_span_due and simulation.stop_reason is None):
             return
-        if self._pending or (store.checkpoints and now_us <= store.checkpoints[-1].time_us):
+        if any(member._pending or member._has_checkpoint_since(now_us) for member in self.members):
             return
-        units = save_simulation(simulation, store.files, store.create_directory(now_us))
+        name, *_ = [member._store.create_directory(now_us) for member in self.members]
+        files = group_members([member._store.files for member in self.members])
+        units = save_simulation(simulation, files, name)
         simulation.backend.spilled_byte_count = 0
-        if units is not None:
-            # A log that another program has truncated makes the checkpoint invalid.
-            byte_counts = self._syncer.measure_frames()
-            for ends in (self._get_log_ends(), *(unit.log_ends for unit in units)):
-                for name in ends.keys() & byte_counts.keys():
-                    byte_counts[name] = max(byte_counts[name], ends[name])
-            checkpoint = Checkpoint(
-                time_us=now_us,
-                version_count=len(self._results.versions),
-                is_stopped=simulation.stop_reason is not None,
-                has_unplanned_faults=has_unplanned_faults,
-                contact_position=self._contacts.position,
-                manifest_chain=self._results.manifest_chain,
-                evaluation_digests=store.write_evaluations(self._results.evaluations),
-                log_byte_counts=byte_counts,
-                blob_digests=sorted({digest for unit in units for digest in unit.blob_digests}),
-            )
-            child = fork_child(partial(self._commit_checkpoint, checkpoint))
-            self._pending = PendingCheckpoint(checkpoint, *child)
+        for member, own_units in zip(self.members, units or (), strict=False):
+            member._start_commit(simulation, own_units, has_unplanned_faults, is_stop_undecided)
         cost_s = time.monotonic() - started_s
-        self.total_time_s += cost_s
+        for member in self.members:
+            member.total_time_s += cost_s
         self._schedule_checkpoint(is_soon=units is None, cost_s=cost_s)
 
     def save_now(
-        self, simulation: Simulation, has_unplanned_faults: bool, timeout_s: float
+        self,
+        simulation: Simulation,
+        has_unplanned_faults: bool,
+        timeout_s: float,
+        is_stop_undecided: bool = False,
     ) -> None:
         """Save a checkpoint, and wait for it. If none can be, one stays due."""
-        self.finish_commit(timeout_s)
+        for member in self.members:
+            member.finish_commit(timeout_s)
         self._due_s = self._commit_due_s = 0.0
-        self.save_if_due(simulation, has_unplanned_faults)
-        self.finish_commit(timeout_s)
+        self.save_if_due(simulation, has_unplanned_faults, is_stop_undecided)
+        for member in self.members:
+            member.finish_commit(timeout_s)
 
     def finish_commit(self, timeout_s: float) -> None:
         """Take the child's result, if it comes within `timeout_s`. A killed child has none."""
@@ -152,6 +150,36 @@ class Checkpointer:
             self._pending.stream.close()
             kill_child(self._pending.pid)
             self._pending = None
+
+    def _has_checkpoint_since(self, time_us: int) -> bool:
+        return any(entry.time_us >= time_us for entry in self._store.checkpoints[-1:])
+
+    def _start_commit(
+        self,
+        simulation: Simulation,
+        units: list[UnitFile],
+        has_unplanned_faults: bool,
+        is_stop_undecided: bool,
+    ) -> None:
+        # A log that another program has truncated makes the checkpoint invalid.
+        byte_counts = self._syncer.measure_frames()
+        for ends in (self._get_log_ends(), *(unit.log_ends for unit in units)):
+            for name in ends.keys() & byte_counts.keys():
+                byte_counts[name] = max(byte_counts[name], ends[name])
+        checkpoint = Checkpoint(
+            time_us=simulation.now_us,
+            version_count=len(self._results.versions),
+            is_stopped=simulation.stop_reason is not None,
+            has_unplanned_faults=has_unplanned_faults,
+            contact_position=self._contacts.position,
+            manifest_chain=self._results.manifest_chain,
+            evaluation_digests=self._store.write_evaluations(self._results.evaluations),
+            log_byte_counts=byte_counts,
+            blob_digests=sorted({digest for unit in units for digest in unit.blob_digests}),
+            is_stop_undecided=is_stop_undecided,
+        )
+        child = fork_child(partial(self._commit_checkpoint, checkpoint))
+        self._pending = PendingCheckpoint(checkpoint, *child)
 
     def _commit_checkpoint(self, checkpoint: Checkpoint, stream: socket.socket) -> None:
         try:

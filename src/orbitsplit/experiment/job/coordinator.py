@@ -5,17 +5,17 @@ import operator
 import os
 import time
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import Any, cast
 
 import msgspec
 
 from orbitsplit.backends.assignment import Assignment
+from orbitsplit.backends.cohort_files import open_run_files
 from orbitsplit.backends.discarded_versions import delete_discarded_versions
 from orbitsplit.backends.forking import map_in_children
-from orbitsplit.backends.host_files import RunFiles
 from orbitsplit.backends.host_process import count_free_descriptors
 from orbitsplit.backends.in_process import InProcessBackend
 from orbitsplit.backends.isolation import build_isolated_world, runs_user_code
@@ -33,6 +33,7 @@ from orbitsplit.backends.standing_hosts import StandingSpawner
 from orbitsplit.contacts.contact_file import ContactFile, ContactPosition, reopen_contact_file
 from orbitsplit.errors import (
     ChangedJobError,
+    CohortSplitError,
     HostDiskFullError,
     InputError,
     JobError,
@@ -116,12 +117,14 @@ from orbitsplit.records.layout import (
 )
 from orbitsplit.records.log import LogWriter, read_rows
 from orbitsplit.records.machine import summarize_machine_record
+from orbitsplit.records.member_values import group_members, require_agreement
 from orbitsplit.records.ownership import remove_own_entries
 from orbitsplit.records.run import Run
 from orbitsplit.scenario import Scenario
 from orbitsplit.simulation.backend import Backend
 from orbitsplit.simulation.checkpoint import restore_simulation
-from orbitsplit.simulation.main_loop import Simulation
+from orbitsplit.simulation.cohort_observer import CohortObserver
+from orbitsplit.simulation.main_loop import JobObserver, Simulation
 from orbitsplit.simulation.placement import place_nodes
 from orbitsplit.simulation.world import World
 from orbitsplit.user_code.workspace import restart_after_traversal, save_current_artifacts
@@ -150,17 +153,46 @@ def execute_job(
     `pool_access`, the pools that are listed in `cache_directory` compute rounds too.
     Raise RestartError if it must continue in another attempt.
     """
-    started = (time.monotonic(), sum(os.times()[:4]))
+    started = measure_times()
     world, directory = build_isolated_world(scenario, cache_directory), run_directory.absolute()
     discard_final_checksums(directory)
     process_limit = choose_process_limit(world)
+    spans_machines = bool(agents or (pool_access and not pool_access.is_in_sweep))
+    check_stored_job(world, directory, resume)
+    # The disks that an earlier attempt left on the machines are collected first.
+    cluster = ClusterSpawner(world, process_limit, directory, agents) if agents else None
+    evaluator_count = count_evaluators(process_limit, is_in_sweep, spans_machines)
+    store, start = prepare_start(world, directory, resume, is_in_sweep)
+    coordinator = JobCoordinator(
+        world, directory, store, start, started, is_in_sweep, spans_machines, evaluator_count
+    )
+    pools = (
+        prepare_remote_pools(world, pool_access, cache_directory)
+        if pool_access and cache_directory
+        else None
+    )
+    error = coordinator.run(process_limit, hosts_directory, cluster, pools)
+    return coordinator.finish_job(error, hosts_directory, is_on_worker)
+
+
+def measure_times() -> tuple[float, float]:
+    """Return the wall time, and the CPU time of this process and its reaped children."""
+    return time.monotonic(), sum(os.times()[:4])
+
+
+def check_stored_job(world: World, directory: Path, resume: bool) -> None:
+    """Raise InputError unless the job can continue with `world`. Create its subdirectories."""
     if resume:  # The launcher's check may have run on another machine.
         check_resolved_inputs(world, directory)
     if resume and (difference := find_model_difference(world, directory)):  # since the launch
         raise ChangedJobError(f"the model has changed: {difference}")
     _create_directories(world, directory)
-    # The disks that an earlier attempt left on the machines are collected first.
-    cluster = ClusterSpawner(world, process_limit, directory, agents) if agents else None
+
+
+def prepare_start(
+    world: World, directory: Path, resume: bool, is_in_sweep: bool
+) -> tuple[CheckpointStore, StartPoint]:
+    """Leave the job's records as they were at the returned point."""
     store, start = CheckpointStore(directory), StartPoint()
     if resume:
         start = prepare_resume(directory, store, is_in_sweep)
@@ -175,20 +207,12 @@ def execute_job(
                 describe_start(world, read_source_info(directory) if start.checkpoint else {})
             ),
         )
-    spans_machines = bool(agents or (pool_access and not pool_access.is_in_sweep))
-    evaluator_count = count_evaluators(process_limit, is_in_sweep, spans_machines)
-    coordinator = JobCoordinator(
-        world, directory, store, start, started, is_in_sweep, spans_machines, evaluator_count
-    )
-    pools = (
-        prepare_remote_pools(world, pool_access, cache_directory)
-        if pool_access and cache_directory
-        else None
-    )
-    return coordinator.run(process_limit, hosts_directory, cluster, pools, is_on_worker)
+    return store, start
 
 
 class JobCoordinator:
+    """It keeps one job's records. In a cohort, the first member's also runs the simulation."""
+
     def __init__(
         self,
         world: World,
@@ -201,7 +225,11 @@ class JobCoordinator:
         evaluator_count: int = 1,
     ) -> None:
         """`started` holds the wall time and the CPU time at which the job began."""
-        self._world = world
+        self._world = self._shared_world = world
+        self._members = [self]
+        self._observer: JobCoordinator | CohortObserver = self
+        self._cohort_size = 1
+        self._end_us = 0
         self._directory = run_directory
         self._fixed_files = read_fixed_files(run_directory)
         self._store = store
@@ -262,46 +290,66 @@ class JobCoordinator:
             self._get_log_ends,
         )
 
+    def add_members(self, shared_world: World, others: Sequence["JobCoordinator"]) -> None:
+        """Have `run` execute `others` too. They must all have one start."""
+        self._shared_world, self._members = shared_world, [self, *others]
+        self._observer = CohortObserver(self._members)
+        self._checkpointer.members = [member._checkpointer for member in self._members]
+        for member in self._members:
+            member._cohort_size = len(self._members)
+
     def run(
         self,
         process_limit: int,
         hosts_directory: Path | None,
         cluster: ClusterSpawner | None,
         pools: RemotePools | None,
-        is_on_worker: bool = False,
-    ) -> dict[str, Any]:
-        world, failure, end_us = self._world, None, 0
+    ) -> Exception | None:
+        """Run the job to its end, and return the error with which it has failed."""
+        world, members = self._world, self._members
         self._cluster, self._pools = cluster, pools
-        is_central = world.scenario.training.scheme == "central"
-        is_disk_full = has_unreadable_record = False
+        timeout_s = world.scenario.runtime.hang_timeout_s
         try:
             if self._start.divergence:
                 self._record_past_stop()
-            if is_central:
-                end_us = train_centrally(world, self._results, self, self._events)
+            if world.scenario.training.scheme == "central":
+                self._end_us = train_centrally(world, self._results, self, self._events)
             else:
                 self._run_simulation(process_limit, hosts_directory)
-            self._finish_replay()
-            self._checkpointer.finish_commit(world.scenario.runtime.hang_timeout_s)
-            self._syncer.check_logs()
+            for member in members:
+                member._finish_replay()
+                member._checkpointer.finish_commit(timeout_s)
+                member._syncer.check_logs()
         except ForkError:
             (self._directory / STATUS_FILE).unlink(missing_ok=True)  # it has not begun
             raise
-        except (JobError, InputError, OSError) as error:
+        except (JobError, InputError, OSError, CohortSplitError) as error:
             if cluster and isinstance(error, HostDiskFullError):
                 cluster.leave_full_machine(error)
-            failure, is_disk_full = str(error), is_caused_by_full_disk(error)
-            has_unreadable_record = isinstance(error, InputError)
-            with contextlib.suppress(JobError):  # The syncer must learn if a log's sync failed.
-                self._checkpointer.finish_commit(world.scenario.runtime.hang_timeout_s)
-            with contextlib.suppress(JobError, OSError):  # A lost log may have caused the failure.
-                self._syncer.check_logs()
+            for member in members:
+                with contextlib.suppress(JobError):  # The syncer must learn if a log's sync failed.
+                    member._checkpointer.finish_commit(timeout_s)
+                with contextlib.suppress(JobError, OSError):  # A lost log may have caused this.
+                    member._syncer.check_logs()
+            return error
         finally:
-            self._checkpointer.close()
+            for member in members:
+                member._checkpointer.close()
             self._prefetcher.close()
             self._stop_speculator()
             if self._backend:
                 self._backend.close()
+        return None
+
+    def finish_job(
+        self, run_error: Exception | None, hosts_directory: Path | None, is_on_worker: bool
+    ) -> dict[str, Any]:
+        """Complete the records after `run`, which has returned `run_error`. Return the summary."""
+        world, cluster, pools, end_us = self._world, self._cluster, self._pools, self._end_us
+        failure = None if run_error is None else str(run_error)
+        is_disk_full = is_caused_by_full_disk(run_error)
+        has_unreadable_record = isinstance(run_error, InputError)
+        is_central = world.scenario.training.scheme == "central"
         if cluster and not failure:
             if not cluster.has_collected_disks:
                 raise MachinesLostError(cluster.get_lost_machine_count())
@@ -350,9 +398,10 @@ class JobCoordinator:
             self._check_records()
             raise
         checksums = self._check_records() if has_unreadable_record or not failure else {}
+        cpu_time_s = measure_times()[1] + remote_cpu_s - self._started_cpu_s
         summary |= {
             "wall_time_s": round(time.monotonic() - self._started_s, 3),
-            "cpu_time_s": round(sum(os.times()[:4]) + remote_cpu_s - self._started_cpu_s, 3),
+            "cpu_time_s": round(cpu_time_s / self._cohort_size, 3),
             "process_count": self._process_count,
             "checkpoint_count": self._checkpointer.checkpoint_count,
             "checkpoint_time_s": round(self._checkpointer.total_time_s, 3),
@@ -433,7 +482,8 @@ class JobCoordinator:
             lag_us = timing.max_training_us + timing.slot_us
             self._checkpointer.advance_watermark(self._simulation.now_us - lag_us)
             horizon_us = self._world.get_plan_horizon_us(self._simulation.now_us)
-            self._prefetcher.prefetch_block(horizon_us)
+            if self._observer is not self or self._cohort_size == 1:  # Members share the plan.
+                self._prefetcher.prefetch_block(horizon_us)
             self._contacts.write_past_blocks(self._simulation.now_us)
         if self._cluster:
             self._cluster.prepare_world(until_us)
@@ -504,21 +554,24 @@ class JobCoordinator:
         return None
 
     def _create_backend(self, process_limit: int, hosts_directory: Path | None) -> Backend:
-        world = self._world
+        world = self._shared_world
+        directory = group_members([member._directory for member in self._members])
         placement = self._cluster.placement if self._cluster else place_nodes(world, process_limit)
-        self._process_count = placement.host_count
+        for member in self._members:
+            member._process_count = placement.host_count
+        show_progress = self._observer.show_progress
         if self._cluster:
             self._cluster.distribute_disks()
-            return ProcessBackend(placement, self._cluster, self.show_progress)
-        assignment = Assignment(world, placement, self._directory)
+            return ProcessBackend(placement, self._cluster, show_progress)
+        assignment = Assignment(world, placement, directory)
         if placement.host_count == 1:
             if hosts_directory and not runs_user_code(world):
-                return PooledBackend(hosts_directory, assignment, self.show_progress, self._pools)
-            files = RunFiles(world, self._directory, count_free_descriptors(1))
+                return PooledBackend(hosts_directory, assignment, show_progress, self._pools)
+            files = open_run_files(world, directory, count_free_descriptors(1))
             return InProcessBackend(world, files)
         if hosts_directory:
             standing = StandingSpawner(hosts_directory, assignment, self._pools)
-            return ProcessBackend(placement, standing, self.show_progress, standing.answer_call)
+            return ProcessBackend(placement, standing, show_progress, standing.answer_call)
         spawner = ForkSpawner(assignment, self._pools.create_network if self._pools else None)
         has_cache = self._pools and self._pools.cached_round_count and not self._start.cold_start_us
         if has_cache and can_speculate(world, len(self._results.versions)):
@@ -527,7 +580,7 @@ class JobCoordinator:
                 self._speculator = Speculator(
                     world, spawner.pool_directory, self._store.files, name
                 )
-        return ProcessBackend(placement, spawner, self.show_progress)
+        return ProcessBackend(placement, spawner, show_progress)
 
     def _stop_speculator(self) -> None:
         if self._speculator:
@@ -535,20 +588,35 @@ class JobCoordinator:
             self._speculator = None
 
     def _run_simulation(self, process_limit: int, hosts_directory: Path | None) -> None:
-        world = self._world
+        world, members, observer = (
+            self._shared_world,
+            self._members,
+            cast(JobObserver, self._observer),
+        )
         self._backend = backend = self._create_backend(process_limit, hosts_directory)
-        if self._start.checkpoint:
+        if checkpoint := self._start.checkpoint:
             name = format_checkpoint_name(self._start_us)
-            self._simulation = restore_simulation(world, backend, self, self._store.files, name)
+            files = group_members([member._store.files for member in members])
+            simulation = restore_simulation(world, backend, observer, files, name)
         else:
-            self._simulation = Simulation(world, backend, self)
-            self._simulation.start(self._start_us, list(self._events))
-        self._state = "running"
-        self._simulation.run(partial(self._finish_slot, self._simulation))
-        if isinstance(backend, ProcessBackend) and (hosts_directory or self._cluster):
-            self._hosts_cpu_s = sum(backend.cpu_times_s.values())
-        elif isinstance(backend, PooledBackend):
-            self._hosts_cpu_s = backend.pool_cpu_time_s
+            simulation = Simulation(world, backend, observer)
+        for member in members:
+            member._backend, member._simulation = backend, simulation
+        if checkpoint is None:
+            simulation.start(self._start_us, list(self._events))
+        elif checkpoint.is_stop_undecided:
+            number = checkpoint.version_count - 1
+            reasons = [member._results.find_stop_reason(number) for member in members]
+            if reason := require_agreement(reasons, "their reasons to stop"):
+                simulation.request_stop(reason)
+        for member in members:
+            member._state = "running"
+        simulation.run(partial(self._finish_slot, simulation))
+        for member in members:
+            if isinstance(backend, ProcessBackend) and (hosts_directory or self._cluster):
+                member._hosts_cpu_s = sum(backend.cpu_times_s.values())
+            elif isinstance(backend, PooledBackend):
+                member._hosts_cpu_s = backend.pool_cpu_time_s
 
     def _finish_slot(self, simulation: Simulation) -> None:
         if self._cluster:
@@ -556,13 +624,22 @@ class JobCoordinator:
         if self._has_lost_disks:
             self._has_lost_disks = False
             self._undo_loss_of_all_copies(simulation)
-        if simulation.now_us >= self._frozen_repair_us:
-            self._frozen_repair_us = simulation.now_us + self._world.timing.pass_window_us
-            self._results.repair_frozen_part(simulation.supervisor.down_until_us)
-        if self._replay is None:
+        was_replaying = is_replaying = False
+        for member in self._members:
+            if simulation.now_us >= member._frozen_repair_us:
+                member._frozen_repair_us = simulation.now_us + self._world.timing.pass_window_us
+                member._results.repair_frozen_part(simulation.supervisor.down_until_us)
+            if replay := member._replay:
+                if replay.has_caught_up(simulation.now_us, len(member._results.versions)):
+                    member._finish_replay(simulation)
+                was_replaying, is_replaying = True, is_replaying or member._replay is not None
+        if isinstance(self._observer, CohortObserver) and self._observer.pending_split:
+            if not is_replaying:  # No member then repeats any work.
+                timeout_s = self._world.scenario.runtime.hang_timeout_s
+                self._checkpointer.save_now(simulation, False, timeout_s, is_stop_undecided=True)
+            raise self._observer.pending_split
+        if not was_replaying:
             self._save_checkpoint(simulation)
-        elif self._replay.has_caught_up(simulation.now_us, len(self._results.versions)):
-            self._finish_replay(simulation)
 
     def _undo_loss_of_all_copies(self, simulation: Simulation) -> None:
         """Replay the job if one machine had more than its share, because domains were shared."""
@@ -578,13 +655,15 @@ class JobCoordinator:
     def _save_checkpoint(self, simulation: Simulation) -> None:
         if self._cluster and self._cluster.may_have_lost_versions():
             return  # A replay from here would discard the fenced disks that a resume collects.
-        if self._needs_checkpoint or self._is_checkpoint_requested:
+        requesters = [member for member in self._members if member._is_checkpoint_requested]
+        if self._needs_checkpoint or requesters:
             self._needs_checkpoint = False  # A fault during the save sets it again.
             timeout_s = self._world.scenario.runtime.hang_timeout_s
             self._checkpointer.save_now(simulation, self._has_unplanned_faults, timeout_s)
-            self._is_checkpoint_requested = False  # The next status sets it again if this failed.
-            if any(entry.time_us == simulation.now_us for entry in self._store.checkpoints):
-                (self._directory / CHECKPOINT_REQUEST_FILE).unlink(missing_ok=True)
+            for member in self._members:
+                member._is_checkpoint_requested = False  # A status sets it again if this failed.
+                if any(entry.time_us == simulation.now_us for entry in member._store.checkpoints):
+                    (member._directory / CHECKPOINT_REQUEST_FILE).unlink(missing_ok=True)
         else:
             self._checkpointer.save_if_due(simulation, self._has_unplanned_faults)
 

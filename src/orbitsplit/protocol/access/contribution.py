@@ -4,11 +4,10 @@ The relay state that results from a contribution, of the user's algorithm and th
 commit that deletes an acknowledged contribution makes that state the current one.
 """
 
-import msgspec
-
 from orbitsplit.protocol.consensus.record import (
     Value,
     compute_digest,
+    create_decoder,
     encode,
     prefix_digest,
     strip_digest,
@@ -83,7 +82,7 @@ def read_contribution(read: Reader) -> tuple[Contribution | None, bytes]:
     data = strip_digest(read(CONTRIBUTION_KEY))
     if data is None:
         return None, b""
-    contribution = msgspec.msgpack.decode(data, type=Contribution)
+    contribution = create_decoder(Contribution)(data)
     payload = read(PAYLOAD_KEY) or b""
     header, digest = contribution.header, compute_digest(payload)
     attempt_digest = compute_attempt_digest(

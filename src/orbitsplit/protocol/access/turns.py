@@ -8,11 +8,16 @@ A reservation's length is estimated from the plan. If its attempt goes stale any
 or lossy link, the next ones are for the longest rounds.
 """
 
-import msgspec
 import numpy as np
 
 from orbitsplit.contacts.capacity import GroundLinks
-from orbitsplit.protocol.consensus.record import Value, encode, prefix_digest, strip_digest
+from orbitsplit.protocol.consensus.record import (
+    Value,
+    create_decoder,
+    encode,
+    prefix_digest,
+    strip_digest,
+)
 from orbitsplit.protocol.context import NodeContext
 from orbitsplit.protocol.messages import ReservationRequest
 from orbitsplit.units import SECOND_US, to_microseconds, to_seconds
@@ -58,7 +63,7 @@ class Turns:
         self._min_stale_count = MIN_STALE_COUNT  # for a reservation
         self._restored_us: int | None = None  # `last_served_us`, until the disk proves current
         if data := strip_digest(context.read(TURN_KEY)):
-            stored = msgspec.msgpack.decode(data, type=StoredTurn)
+            stored = create_decoder(StoredTurn)(data)
             self._waiting_since_us, self._stale_count = stored.waiting_since_us, stored.stale_count
             self._download_us, self._base_version = stored.download_us, stored.base_version
             # Without a contribution, the crash has ended the turn of that download.

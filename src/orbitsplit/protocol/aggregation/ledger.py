@@ -10,6 +10,7 @@ except that superseded work becomes stale later. So the record also keeps each s
 """
 
 import numpy as np
+from numpy.typing import NDArray
 
 from orbitsplit.fleet.relays import Relays
 from orbitsplit.learning.layout import Buffer, view_bytes
@@ -30,6 +31,7 @@ from orbitsplit.protocol.consensus.record import (
 from orbitsplit.protocol.invariants import check_invariant
 from orbitsplit.protocol.messages import BootQuery, BootReply, ContributionHeader, Submission
 from orbitsplit.records.events import DEFECTS
+from orbitsplit.records.member_values import map_members
 from orbitsplit.records.shared_blobs import create_blob
 
 SUPERSEDED = "superseded"
@@ -41,7 +43,7 @@ UNKNOWN = "unknown"  # not an outcome: the aggregator has not received the paylo
 
 def create_first_round(version_file: bytes, state: bytes) -> tuple[RoundState, dict[bytes, bytes]]:
     """Return the round that holds version 0, with its blobs."""
-    empty = encode([])
+    empty = map_members(lambda _: encode([]), version_file)  # In a cohort, no digest is plain.
     info = VersionInfo(0, compute_digest(version_file), b"", compute_digest(empty), 0)
     blobs = {compute_digest(blob): blob for blob in (version_file, state, empty)}
     return RoundState((info,), compute_digest(state), b"", b"", empty, empty), blobs
@@ -69,6 +71,10 @@ def find_outcome(recorded: Outcome | None, header: ContributionHeader) -> Outcom
     return Outcome(*header.get_key(), None, reason)
 
 
+def _restore_sum(blob: bytes) -> NDArray[np.int64]:
+    return np.frombuffer(blob, np.int64).copy()
+
+
 class Ledger:
     def __init__(
         self,
@@ -88,7 +94,7 @@ class Ledger:
         self._sum_digest: bytes | None = state.open_sum_digest  # None: the sum has changed
         self._sum = merger.create_sum()
         if state.open_sum_digest:
-            self._sum += np.frombuffer(blobs[state.open_sum_digest], dtype=np.int64)
+            self._sum = map_members(_restore_sum, blobs[state.open_sum_digest])
         self.manifest = decode_manifest(state.open_manifest)
         check_invariant(
             bool(self.manifest) == bool(state.open_sum_digest),
@@ -160,7 +166,7 @@ class Ledger:
             if reason is None:
                 self._merger.add_payload(self._sum, payload, weight)
                 if merger.keeps_payloads:
-                    self._new_payloads[header.payload_digest] = bytes(payload)
+                    self._new_payloads[header.payload_digest] = map_members(bytes, payload)
         self._record_outcome(header, weight, reason)
         return True
 
@@ -314,7 +320,7 @@ class Ledger:
 
     def _save_sum(self) -> bytes:
         if self._sum_digest is None:
-            self._sum_digest = self._add_blob(view_bytes(self._sum))
+            self._sum_digest = self._add_blob(map_members(view_bytes, self._sum))
         return self._sum_digest
 
     def _save_payloads(self) -> tuple[bytes, ...]:

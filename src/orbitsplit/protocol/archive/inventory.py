@@ -3,10 +3,14 @@
 Its size, and the time of each call, stay small however long the job runs.
 """
 
+import operator
 from collections.abc import Iterator
+from typing import Any
 
 from orbitsplit.protocol.archive.layout import iterate_shard_versions
 from orbitsplit.protocol.consensus.record import Archive
+from orbitsplit.records.member_values import map_members
+from orbitsplit.records.shared_blobs import join_blobs
 
 GROUP_SIZE = 32  # consecutive numbers, which share a bit mask and the time of their last check
 DIGEST_PREFIX_BYTE_COUNT = 8
@@ -16,13 +20,14 @@ class DigestSet:
     """A false positive is unlikely, and only keeps a blob that could have been deleted."""
 
     def __init__(self) -> None:
-        self._prefixes = bytearray()
+        self._prefixes = b""
 
-    def __contains__(self, digest: object) -> bool:
-        return isinstance(digest, bytes) and digest[:DIGEST_PREFIX_BYTE_COUNT] in self._prefixes
+    def __contains__(self, digest: Any) -> bool:
+        prefix = digest[:DIGEST_PREFIX_BYTE_COUNT]
+        return bool(map_members(operator.contains, self._prefixes, prefix))
 
     def add_digests(self, *digests: bytes) -> None:
-        self._prefixes += b"".join(digest[:DIGEST_PREFIX_BYTE_COUNT] for digest in digests)
+        self._prefixes += join_blobs([digest[:DIGEST_PREFIX_BYTE_COUNT] for digest in digests])
 
 
 class Inventory:

@@ -3,11 +3,13 @@
 Large arrays are blobs. The record names them by SHA-256, and they are stored with it.
 """
 
-from collections.abc import Collection, Iterable
-from typing import NamedTuple
+from collections.abc import Callable, Collection, Iterable
+from functools import partial
+from typing import Any, NamedTuple, TypeVar
 
 import msgspec
 
+from orbitsplit.records.member_values import MemberBytes, encode_members, map_members
 from orbitsplit.records.shared_blobs import compute_digest as compute_digest
 
 REPLICA_COUNT = 5
@@ -16,6 +18,7 @@ ARCHIVE_COPY_COUNT = 3
 DOMAIN_COUNT = 5
 RECORD_KEY = "record"
 FORMAT_1_FIELD_COUNT = 8
+_Value = TypeVar("_Value")
 
 
 class Term(NamedTuple):
@@ -46,9 +49,9 @@ class Value(msgspec.Struct, array_like=True, frozen=True, gc=False):
 
 class VersionInfo(Value, frozen=True):
     number: int
-    digest: bytes
-    parent_digest: bytes  # empty for version 0
-    manifest_digest: bytes
+    digest: MemberBytes
+    parent_digest: MemberBytes  # empty for version 0
+    manifest_digest: MemberBytes
     closed_us: int  # no later version had been committed by this time
 
 
@@ -56,7 +59,7 @@ class ManifestEntry(Value, frozen=True):
     relay: int
     base_version: int
     weight: int
-    payload_digest: bytes
+    payload_digest: MemberBytes
     clip_count: int
 
 
@@ -65,7 +68,7 @@ class Outcome(Value, frozen=True):
 
     relay: int
     base_version: int
-    payload_digest: bytes
+    payload_digest: MemberBytes
     version: int | None
     reason: str | None
 
@@ -109,16 +112,18 @@ NO_ARCHIVE = Archive(0, 0, ())
 
 class RoundState(Value, frozen=True, omit_defaults=True):
     versions: tuple[VersionInfo, ...]  # the latest is last; the others are not yet archived
-    state_digest: bytes  # the strategy's state after the latest version
-    merged_sum_digest: bytes  # the sum that the latest version was computed from
-    open_sum_digest: bytes  # empty while the open round holds nothing
+    state_digest: MemberBytes  # the strategy's state after the latest version
+    merged_sum_digest: MemberBytes  # the sum that the latest version was computed from
+    open_sum_digest: MemberBytes  # empty while the open round holds nothing
     # Encoded lists of ManifestEntry and Outcome, which only an aggregator needs to decode.
-    open_manifest: bytes
-    outcomes: bytes  # Each relay's last one follows its superseded ones.
+    open_manifest: MemberBytes
+    outcomes: MemberBytes  # Each relay's last one follows its superseded ones.
     reservations: tuple[Reservation, ...] = ()  # none before format 4
     # With a robust aggregation, each write adds a blob with its new payloads, by their digests.
-    open_payload_blobs: tuple[bytes, ...] = ()
-    merged_payload_blobs: tuple[bytes, ...] = ()  # of the latest version, until it is published
+    open_payload_blobs: tuple[MemberBytes, ...] = ()
+    merged_payload_blobs: tuple[
+        MemberBytes, ...
+    ] = ()  # of the latest version, until it is published
 
     def list_working_digests(self) -> list[bytes]:
         """Return those of all blobs except the versions and their manifests. Some may be empty."""
@@ -164,11 +169,17 @@ class Record(Value, frozen=True):
         return [digest for digest in dict.fromkeys(digests) if digest]
 
 
-encode = msgspec.msgpack.Encoder().encode
-decode_version_info = msgspec.msgpack.Decoder(VersionInfo).decode
-decode_manifest = msgspec.msgpack.Decoder(list[ManifestEntry]).decode
-decode_outcomes = msgspec.msgpack.Decoder(list[Outcome]).decode
-_decode_payloads = msgspec.msgpack.Decoder(dict[bytes, bytes]).decode
+def create_decoder(value_type: type[_Value]) -> Callable[[bytes], _Value]:
+    """Return the function that inverts `encode` for a `value_type`."""
+    return partial(map_members, msgspec.msgpack.Decoder(value_type).decode)
+
+
+encode = encode_members
+decode_version_info = create_decoder(VersionInfo)
+decode_manifest = create_decoder(list[ManifestEntry])
+decode_outcomes = create_decoder(list[Outcome])
+_decode_payloads = create_decoder(dict[bytes, bytes])
+_decode_fields = create_decoder(list[Any])
 
 
 def collect_payloads(blobs: Iterable[bytes]) -> dict[bytes, bytes]:
@@ -178,7 +189,7 @@ def collect_payloads(blobs: Iterable[bytes]) -> dict[bytes, bytes]:
 
 def decode_record(data: bytes) -> Record:
     """Decode a record. One of format 1 ends in the two fields of a shard that has every version."""
-    fields = msgspec.msgpack.decode(data)
+    fields = _decode_fields(data)
     if len(fields) == FORMAT_1_FIELD_COUNT:
         shard = fields[-2:]
         fields[-2:] = [[0, 0, [shard] if shard[0] else []]]
@@ -186,7 +197,7 @@ def decode_record(data: bytes) -> Record:
 
 
 def find_merged_outcome(
-    manifest: bytes, number: int, relay: int, base_version: int
+    manifest: MemberBytes, number: int, relay: int, base_version: int
 ) -> Outcome | None:
     """Return the outcome of the contribution with that id in the `manifest` of version `number`."""
     for entry in decode_manifest(manifest):
