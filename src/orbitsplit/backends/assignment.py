@@ -65,6 +65,14 @@ class NodeLearner(Learner):
         return self._load_merger()
 
 
+def select_node_attributes(learner: Learner) -> dict[str, Any]:
+    return {
+        name: value
+        for name, value in vars(learner).items()
+        if isinstance(value, numbers.Number | VersionFormat) or name == "sensor_costs"
+    }
+
+
 def write_assignment(path: Path, assignment: Assignment, includes_learner: bool) -> bool:
     """Return whether the job's nodes call plug-ins. Standing workers need `includes_learner`."""
     world = assignment.world
@@ -77,11 +85,7 @@ def write_assignment(path: Path, assignment: Assignment, includes_learner: bool)
         "placement": assignment.placement,
         "run_directory": assignment.run_directory,
         "policies": delegate_policies(world),
-        "learner_attributes": {
-            name: value
-            for name, value in vars(world.learner).items()
-            if isinstance(value, numbers.Number | VersionFormat) or name == "sensor_costs"
-        },
+        "learner_attributes": select_node_attributes(world.learner),
     }
     with path.open("xb") as stream:
         writer = _EntryWriter(stream)

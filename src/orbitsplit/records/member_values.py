@@ -112,11 +112,12 @@ def stack_members(members: Sequence[_Value]) -> _Value:
     if len(members) == 1:
         return members[0]
     first: Any = members[0]
-    kind = require_agreement(list(map(type, members)), "a value's type")
+    kinds = [bytes if type(member) is memoryview else type(member) for member in members]
+    kind: Any = require_agreement(kinds, "a value's type")
     if kind in _SCALAR_TYPES or kind is float:
         is_common = len(set(map(repr, members) if kind is float else members)) == 1
     elif (fields := _list_fields(first)) is None:
-        is_common = kind is bytes and not any(members)
+        is_common = type(first) is bytes and not any(members)
     else:
         rows = [fields, *(_list_fields(member) or () for member in members[1:])]
         require_agreement(list(map(len, rows)), "a collection's length")

@@ -42,6 +42,7 @@ from orbitsplit.records.events import (
     TrainingComputed,
 )
 from orbitsplit.records.layout import HISTORY_DIRECTORY, LINK_DIRECTORY
+from orbitsplit.records.member_values import select_member
 from orbitsplit.simulation.cell import Cell
 from orbitsplit.simulation.conditions import Conditions
 from orbitsplit.simulation.control import AnyEnvelope, Delivery, Horizon, Undelivered, UplinkOffer
@@ -279,7 +280,8 @@ class RelayDriver(Driver):
             close_contributions(storage, self._history_name, boot_us, "crash", retained)
             # It knows the levels as it knows its sensors: from their radios' association.
             has_batteries = world.scenario.energy.deplete_batteries
-            for row in storage.read_log(self._history_name) if has_batteries else ():
+            read_log = select_member(storage, 0).read_log
+            for row in read_log(self._history_name) if has_batteries else ():
                 if isinstance(row, BatteriesReported):
                     self.cell.trainer.batteries.add_report(row)
 

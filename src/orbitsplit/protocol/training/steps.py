@@ -11,6 +11,7 @@ from orbitsplit.protocol.consensus.record import Value
 from orbitsplit.protocol.context import Environment
 from orbitsplit.protocol.messages import Message
 from orbitsplit.protocol.timing import STEP_HEADER_BYTES
+from orbitsplit.records.member_values import MemberBytes
 
 UNKNOWN_ATTACHMENT = -1
 
@@ -33,7 +34,7 @@ class StepMessage(Message, frozen=True):
 class Invitation(StepMessage, frozen=True):
     """Starts a round on a sensor. The tensor is the front layers, and its algorithm's state."""
 
-    digest: bytes
+    digest: MemberBytes
     confirmed_us: int  # no invited sensor can have adopted a later version by this time
     expires_us: int
 
