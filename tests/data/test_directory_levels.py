@@ -53,6 +53,8 @@ def list_species(source, **options):
         "2026-05-01/4765|4766/owl|wren",
         "2026-05-01/060000/owl 2026-05-01/101201/wren",
         "2026-05-01T0600Z/owl 2026-05-02T0600Z/wren",
+        "station_a|station_b/wav/owl|wren",
+        "2026/05/01/4765|4766/owl|wren",
         "labeled/owl|wren unlabeled",
         "owl|wren|unlabelled",
         "train|test/audio/owl|wren",
@@ -90,8 +92,6 @@ def test_single_level_holds_the_species(tmp_path, names):
         ("owl|wren owl|wren/confirmed|rejected", "owl|wren"),
         ("owl/Positive|Negative wren|lark", "lark|owl|wren"),
         ("train|test/alice|bob/owl|wren", "owl|wren"),
-        ("train|unseen/owl|wren", "owl|wren"),
-        ("fit|test/owl|wren", "owl|wren"),
         ("train/owl|wren extra", "owl|wren"),
         ("train_audio/owl|wren train_extra/north", "north|owl|wren"),
         ("owl|wren audio/north|south", "north|south"),
@@ -123,6 +123,15 @@ def test_refusal_shows_a_layout_that_gives_the_species(tmp_path, pattern, expect
     layouts = re.findall("--layout '(.*?)' gives", str(error.value))
     readings = [list_species(tmp_path, layout=layout) for layout in layouts]
     assert set(expected.split("|")) in readings
+
+
+@pytest.mark.parametrize("names", ["train|unseen", "fit|test"])
+def test_no_suggested_layout_pools_a_split_with_an_unknown_one(tmp_path, names):
+    create_tree(tmp_path, f"{names}/owl|wren")
+    with pytest.raises(InputError, match=r"--layout '{split}/{species}' gives the species 'owl'"):
+        find_recordings(tmp_path)
+    with pytest.raises(InputError, match="is no split; rename it"):
+        find_recordings(tmp_path, layout="{split}/{species}")
 
 
 def test_numbers_that_are_read_as_dates_are_named(tmp_path):

@@ -15,8 +15,8 @@ from orbitsplit.data.recording import SPLIT_NAMES
 
 _SPLIT_WORD = re.compile(rf"\b({'|'.join(SPLIT_NAMES)})(?:set|data|audio)?\b")
 _GROUP = re.compile(
-    r"(fold|site|sensor)[\W_].+|(batch|day|fold|location|month|night|part|plot|recorder|season"
-    r"|sensor|session|site|station|week|year)[ _-]?\d+",
+    r"(batch|fold|location|plot|recorder|sensor|site|station)([\W_].+|\d+)"
+    r"|(day|month|night|part|season|session|week|year)[ _-]?\d+",
     re.IGNORECASE,
 )
 _MONTH = (

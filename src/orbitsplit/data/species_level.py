@@ -80,7 +80,7 @@ def _get_children(directories: Iterable[Parts], depth: int) -> dict[str, set[str
 def _share_species(directories: Iterable[Parts], depth: int) -> bool:
     """Return whether one name occurs below two of the directories at `depth`."""
     pairs = {
-        (parts[depth], normalize_name(name))
+        (parts[: depth + 1], normalize_name(name))
         for parts in directories
         for name in parts[depth + 1 :]
         if not (directory_names.get_split(name) or directory_names.is_date_or_group(name))
@@ -98,21 +98,21 @@ def _find_excluded_names(directories: Collection[Parts], depth: int) -> set[str]
         return children.keys() - parents if len(children[parents[0]]) >= len(children) else set()
     if not _are_splits(children.keys(), bool(parents)):
         return set()
-    others = {name for name in children if not directory_names.get_split(name)}
-    others |= {name for name in children if "soundscape" in name.casefold()}
-    species = {parts[-1] for parts in directories if parts[depth:] and parts[depth] not in others}
-    keys = set(map(normalize_name, species)) if children.keys() - others & {*parents} else set()
-    shared = {
-        parts[depth] for parts in directories if keys & {*map(normalize_name, parts[depth + 1 :])}
+    # Soundscapes, and directories beside the splits, count only if they have one of the species.
+    others = {
+        n for n in children if "soundscape" in n.casefold() or not directory_names.get_split(n)
     }
-    return others - shared if keys else set()
+    deeper = [parts for parts in directories if len(parts) > depth + 1]
+    species = {normalize_name(parts[-1]) for parts in deeper if parts[depth] not in others}
+    shared = {parts[depth] for parts in deeper if normalize_name(parts[-1]) in species}
+    return others - shared if species else set()
 
 
-def _are_splits(names: Collection[str], has_subdirectories: bool) -> bool:
+def _are_splits(names: Collection[str], has_other_level: bool) -> bool:
     """Beside other names, two splits must have the same affix: `train` alone is also a sound."""
     parsed = set(filter(None, map(directory_names.parse_split, names)))
     if all(map(directory_names.get_split, names)):
-        return has_subdirectories or len({split for split, _ in parsed}) > 1
+        return has_other_level or len({split for split, _ in parsed}) > 1
     return len(parsed) > len({affix for _, affix in parsed})
 
 
@@ -121,7 +121,8 @@ def _find_role(
 ) -> str:
     depth = len(levels)
     children = _get_children(directories, depth)
-    if _are_splits(names, any(children.values())) and not _has_unrelated_splits(children):
+    has_other_level = is_below_species or any(children.values())
+    if _are_splits(names, has_other_level) and not _has_unrelated_splits(children):
         return "split"
     if all(map(directory_names.is_date, names)):
         return "date"
@@ -137,9 +138,10 @@ def _find_role(
         return "species"
     if directory_names.list_words(min(names)) == ["audio"]:
         return "group"
-    # A single name below several sites or dates may be the only species that they recorded.
-    is_repeated = any(each.role != "split" and len(each.names) > 1 for each in levels[-1:])
-    return "species" if is_repeated and not is_below_species else "name"
+    # Below several sites or dates, it may be their only species, unless they share deeper names.
+    is_repeated = bool(levels) and levels[-1].role != "split" and len(levels[-1].names) > 1
+    is_container = is_below_species or not is_repeated or _share_species(directories, depth)
+    return "name" if is_container else "species"
 
 
 def _has_unrelated_splits(children: dict[str, set[str]]) -> bool:
@@ -172,7 +174,10 @@ def _are_numeric_dates(
     if any(directory_names.are_short_dates(names, pattern) for pattern in _SHORT_DATE_PATTERNS):
         is_documented = is_shared and directory_names.are_short_dates(names, "%y%m%d")
         return not has_species or is_padded or is_documented
-    is_below_day = is_below_date and all(map(directory_names.contains_date, levels[-1].names))
+    is_below_day = is_below_date and (
+        [level.role for level in levels[-3:]] == ["date"] * 3
+        or all(map(directory_names.contains_date, levels[-1].names))
+    )
     return is_below_day and has_species and is_shared and max(map(len, names)) < 6
 
 
@@ -223,13 +228,17 @@ def _describe_skipped_numbers(levels: list[_Level]) -> str:
     return ""
 
 
+def _name_field(level: _Level) -> str:
+    """No suggested layout ignores a level that has a split, because that would train on it."""
+    if any(map(directory_names.get_split, level.names)):
+        return "split"
+    return "group" if level.role == "species" else level.role
+
+
 def _create_error(cause: str, levels: list[_Level], readings: list[_Level]) -> InputError:
     lines = []
     for reading in readings:
-        fields = [
-            "species" if level is reading else "group" if level.role == "species" else level.role
-            for level in levels
-        ]
+        fields = ["species" if level is reading else _name_field(level) for level in levels]
         layout = "/".join(f"{{{field}}}" for field in fields)
         layout = re.sub(r"(/\{(group|date|name)\})+$", "", layout)
         names = sorted(reading.names)
