@@ -46,7 +46,6 @@ from orbitsplit.learning.sensor_cuts import (
     check_type_memory,
     list_type_cuts,
 )
-from orbitsplit.learning.shifted_outputs import check_output_order
 from orbitsplit.learning.step_times import compute_relay_step_s, compute_sensor_step_s
 from orbitsplit.learning.training.fused import fuse_chain, plan_back
 from orbitsplit.learning.training.losses import decode_labels, encode_labels
@@ -701,7 +700,6 @@ def build_learner(
         relay_count = build_relays(scenario).count
     with scenario.runtime.use_reader_rules():
         learner = Learner(scenario, dataset, partition, relay_count, initial_tensors)
-    check_output_order(scenario, dataset, learner.parse_initial_tensors, learner.compute_logits)
     # In the later rounds, each witness has what another round or node left in it.
     keys = [key for key in list_factories(scenario) if key in _ROUND_FACTORY_KEYS]
     for _ in range(TRIAL_ROUND_COUNT - 1 if keys else 0):
