@@ -367,6 +367,7 @@ def test_job_of_format_6_continues_without_class_names(source, tmp_path):
     lenient = overrides | {"runtime.strict_inputs": False}
     run = run_job(TINY_SCENARIO_PATH, tmp_path / "run", overrides=lenient, **OPTIONS)
     replace_record(run.path, "run.json", json.dumps(run.info | {"format_version": 6}).encode())
+    overrides["runtime.strict_inputs"] = True  # as in the scenario.toml of such a job
     overrides["stop.max_versions"] = len(run.list_manifest_paths()) + 1
     run = run_job(TINY_SCENARIO_PATH, run.path, overrides=overrides, resume=True, **OPTIONS)
     assert len(run.list_manifest_paths()) > overrides["stop.max_versions"]

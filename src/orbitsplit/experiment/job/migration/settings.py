@@ -33,6 +33,7 @@ from orbitsplit.scenario.exclusions import reset_ignored_keys
 from orbitsplit.scenario.keys import Key, SettingError, is_arguments_name
 from orbitsplit.scenario.schema import convert_to_toml
 
+_STRICT_INPUTS_KEY = ("runtime", "strict_inputs")
 # Format 7 refuses some of these inputs that format 6 accepted, and a stored job cannot correct them.
 _STRICTER_INPUT_KEYS = (
     ("data", "factory"),
@@ -89,7 +90,7 @@ def read_kept_defaults(directory: Path) -> Settings:
         if run.initial_format_version == LAST_RULE_FORMAT and any(
             run.settings.get(name, {}).get(key) for name, key in _STRICTER_INPUT_KEYS
         ):
-            defaults["runtime", "strict_inputs"] = False
+            defaults[_STRICT_INPUTS_KEY] = False
     return defaults
 
 
@@ -131,7 +132,8 @@ def apply_kept_defaults(
     for (name, key), value in defaults.items():
         is_default = table[name].get(key) == getattr(getattr(current_defaults, name), key)
         is_default |= (name, key) == READER_FORMAT_KEY  # A sweep's job is read with the sweep's.
-        if is_default and (name, key) not in assigned_keys:
+        # A run's own scenario.toml assigns `strict_inputs`, like every other key.
+        if is_default and ((name, key) not in assigned_keys or (name, key) == _STRICT_INPUTS_KEY):
             table[name][key] = value
     if table["runtime"]["reader_format"] < 6:
         for section in (section for section in table.values() if isinstance(section, dict)):
