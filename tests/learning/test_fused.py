@@ -8,7 +8,8 @@ import pytest
 from orbitsplit.learning import kernels
 from orbitsplit.learning.layout import format_tensors
 from orbitsplit.learning.merge.checksums import compute_checksums
-from orbitsplit.learning.training.fused import FusedBack
+from orbitsplit.learning.training.fused import FusedBack, FusedPasses, fuse_layers
+from orbitsplit.learning.training.halves import StagedPasses
 from orbitsplit.learning.training.rounds import BufferLayout, RelayRound, SensorRounds
 
 pytestmark = pytest.mark.skipif(not kernels.is_available(), reason="the module is not compiled")
@@ -95,6 +96,31 @@ def test_separate_passes_equal_the_stages(create_learner, train_version, cut, ov
     assert any(learner.setup.fused_layers.values())
     learner.setup.fused_layers.update(dict.fromkeys(learner.setup.fused_layers))
     assert train_version(learner)[1] == update
+
+
+@pytest.mark.parametrize(("half_name", "cut"), [("front", 2), ("back", 1)])
+@pytest.mark.parametrize("channels", [[16, 32, 64], [3, 9, 70]])
+def test_repeated_samples_have_the_results_of_the_stages(
+    create_learner, instruction_set, half_name, cut, channels
+):
+    setup = create_learner({"model.conv_channels": channels, "model.cut": cut}).setup
+    chain, generator = getattr(setup.model, half_name), np.random.default_rng(0)
+    weights = generator.normal(0, 0.2, chain.parameter_count).astype(np.float32)
+    # The repeats are adjacent, in different groups of the backward pass, and too far apart.
+    indices = [0, 0, 1, 2, 1, 0, *range(3, 22), 2, 21, 21, 21]
+    shape = (22, *chain.stages[0].kernel.input_shape)
+    inputs = generator.normal(size=shape).astype(np.float32)[indices]
+    inputs[-1].flat[-1] += 1  # No probe reads that value.
+
+    def run_passes(passes):
+        output = passes.forward(inputs.copy(), None).reshape(len(indices), -1)
+        gradient = np.cos(output)
+        gradient[4, -8:] += 1  # The gradient of a repeated input can differ.
+        results = passes.backward(gradient, half_name == "back", 1, set())
+        return [np.asarray(array).tobytes() for array in (output, *results) if array is not None]
+
+    expected = run_passes(StagedPasses(chain, weights, 0))
+    assert run_passes(FusedPasses(chain, fuse_layers(chain), weights)) == expected
 
 
 def test_separate_passes_refuse_wrong_sizes(create_learner):

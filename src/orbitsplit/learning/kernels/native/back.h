@@ -47,7 +47,7 @@ static void differentiate_loss(Loss *loss, float *logits, Index class_count, Ind
 static bool train_back(const Chain *chain, Loss *loss, Value *const *inputs) {
     const Layer *last = get_last_layer(chain);
     if (!compute_logit_offsets(loss, chain->sample_count, last->output_count) ||
-        !forward_chain(chain, (const Value *const *)inputs))
+        !forward_chain(chain, (const Value *const *)inputs, true))
         return false;
     for (Index sample = 0; sample < chain->sample_count; sample++)
         differentiate_loss(loss, (float *)last->gradients[sample], last->output_count,

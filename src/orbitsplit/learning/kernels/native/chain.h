@@ -14,6 +14,7 @@ typedef struct {
 typedef struct {
     Layer *layers;
     Index layer_count, value_count, sample_count;
+    uint8_t *repeat_distances; /* See ConvCall. */
     Value *weights;
     float learning_rate;
 } Chain;
@@ -53,6 +54,7 @@ static Layer *get_last_layer(const Chain *chain) { return chain->layers + chain-
  * gradients to its own memory before each pass. */
 static void take_layer_memory(Allocator *allocator, Chain *chain, bool is_output_external) {
     const Index sample_count = chain->sample_count;
+    chain->repeat_distances = take_region(allocator, sample_count);
     for (Layer *layer = chain->layers; layer <= get_last_layer(chain); layer++) {
         const bool is_external = is_output_external && layer == get_last_layer(chain);
         layer->gradients =
@@ -60,13 +62,48 @@ static void take_layer_memory(Allocator *allocator, Chain *chain, bool is_output
         layer->outputs = is_output_read_by_backward(layer)
                              ? take_samples(allocator, sample_count, layer->output_count)
                              : layer->gradients;
+        layer->conv.repeat_distances = chain->repeat_distances;
         if (layer->is_conv)
             layer->conv.mask = take_region(allocator, sample_count * layer->output_count);
     }
 }
 
+/* A sensor with few clips draws some twice in a batch, and their passes are computed once. */
+enum { MAX_REPEAT_DISTANCE = 16, PROBE_COUNT = 4 };
+
+/* Return a hash of a few values, which differs for nearly all unequal samples. */
+static uint64_t hash_sample(const Value *sample, Index value_count) {
+    const Index line_length = CACHE_LINE_BYTES / 4;
+    uint64_t hash = 0;
+    for (Index probe = 0; probe < PROBE_COUNT && value_count >= line_length; probe++) {
+        const Index line = (2 * probe + 1) * (value_count / line_length) / (2 * PROBE_COUNT + 1);
+        for (Index index = 0; index < line_length / 2; index++)
+            hash += ((const Word *)(sample + line * line_length))[index];
+    }
+    return hash;
+}
+
+/* A clip is identified by its address, and an activation by its values. */
+static void find_repeats(const Chain *chain, const Value *const *inputs, bool compares_values) {
+    const Index value_count = chain->layers->input_count;
+    uint64_t keys[MAX_REPEAT_DISTANCE];
+    for (Index sample = 0; sample < chain->sample_count; sample++) {
+        const uint64_t key =
+            compares_values ? hash_sample(inputs[sample], value_count) : (uintptr_t)inputs[sample];
+        Index distance = sample < MAX_REPEAT_DISTANCE ? sample : MAX_REPEAT_DISTANCE;
+        for (; distance > 0; distance--)
+            if (keys[(sample - distance) % MAX_REPEAT_DISTANCE] == key &&
+                (!compares_values ||
+                 !memcmp(inputs[sample], inputs[sample - distance], 4 * value_count)))
+                break;
+        chain->repeat_distances[sample] = distance;
+        keys[sample % MAX_REPEAT_DISTANCE] = key;
+    }
+}
+
 /* Leave the output in the memory of the last layer's gradients. */
-static bool forward_chain(const Chain *chain, const Value *const *inputs) {
+static bool forward_chain(const Chain *chain, const Value *const *inputs, bool compares_values) {
+    find_repeats(chain, inputs, compares_values && chain->layers->is_conv);
     for (Layer *layer = chain->layers; layer <= get_last_layer(chain); layer++) {
 #define BIND_FORWARD(call)                                                                         \
     (call.sample_count = chain->sample_count, call.inputs = inputs,                                \

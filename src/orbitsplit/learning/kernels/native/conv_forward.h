@@ -38,6 +38,8 @@ FUNCTION bool convert_output_to_channels_first(const ConvCall *call) {
     if (!reserve_scratch(1, &byte_count, &copy))
         return false;
     for (Index sample = 0; sample < call->sample_count; sample++) {
+        if (get_repeat_distance(call, sample))
+            continue;
         Value *output = call->output + sample * window_count * output_channels;
         memcpy(copy, output, byte_count);
         transpose_matrix(copy, output_channels, window_count, output_channels, output,
@@ -46,9 +48,23 @@ FUNCTION bool convert_output_to_channels_first(const ConvCall *call) {
     return true;
 }
 
+FUNCTION void copy_repeated_outputs(const ConvCall *call) {
+    const Index count = count_windows(call) * call->output_channels;
+    for (Index sample = 0; sample < call->sample_count; sample++) {
+        const Index offset = sample * count, distance = get_repeat_distance(call, sample) * count;
+        if (distance)
+            memcpy(call->output + offset, call->output + offset - distance, 4 * count);
+        if (distance && call->mask)
+            memcpy(call->mask + offset, call->mask + offset - distance, count);
+    }
+}
+
 FUNCTION bool forward_conv(const ConvCall *call) {
     bool is_narrow = call->input_channels <= NARROW_CHANNEL_LIMIT;
     if (!(is_narrow ? forward_narrow(call) : forward_winograd(call)))
         return false;
-    return !call->channels_first_output || convert_output_to_channels_first(call);
+    if (call->channels_first_output && !convert_output_to_channels_first(call))
+        return false;
+    copy_repeated_outputs(call);
+    return true;
 }

@@ -98,10 +98,24 @@ INLINE void compute_input_slice(const ConvCall *call, const PositionWords *words
     }
 }
 
+/* Return a bit for each sample of the group whose input and output gradient both repeat. */
+INLINE uint64_t find_repeated_gradients(const ConvCall *call, const SampleGroup *group) {
+    uint64_t is_repeated = 0;
+    for (Index index = 0; index < group->sample_count; index++) {
+        const Value *const *gradient = call->output_gradients + group->first_sample + index;
+        const Index distance = get_repeat_distance(call, group->first_sample + index);
+        if (distance && !memcmp(gradient[0], gradient[-distance],
+                                4 * count_windows(call) * call->output_channels))
+            is_repeated |= (uint64_t)1 << index;
+    }
+    return is_repeated;
+}
+
 FUNCTION void compute_input_gradient(const ConvCall *call, const SampleGroup *group,
                                      const Vector *filters, PositionWords *words, Vector *carry) {
     const Index input_channels = call->input_channels, output_channels = call->output_channels;
     const Index window_count = count_windows(call);
+    const uint64_t is_repeated = find_repeated_gradients(call, group);
     /* One word of output channels at a time, so that their filters fit the L1 cache. */
     for (Index channel = 0; channel < output_channels; channel += WORD_BITS) {
         for (Index window = 0; window < group->sample_count * window_count; window++)
@@ -109,6 +123,8 @@ FUNCTION void compute_input_gradient(const ConvCall *call, const SampleGroup *gr
                                            get_minimum(WORD_BITS, output_channels - channel));
         for (Index slice = 0; slice < count_slices(input_channels); slice++)
             for (Index index = 0; index < group->sample_count; index++) {
+                if (is_repeated >> index & 1)
+                    continue;
                 const Index sample = group->first_sample + index;
                 const char *next_input = get_later_input(call, sample + group->sample_count) +
                                          slice * window_count * 4 * VECTOR_BYTES;
@@ -124,5 +140,11 @@ FUNCTION void compute_input_gradient(const ConvCall *call, const SampleGroup *gr
                     compute_input_slice(call, sample_words, gradients, slice_filters, carry, target,
                                         lane_count, channel > 0, next_input);
             }
+    }
+    for (uint64_t indices = is_repeated; indices; indices &= indices - 1) {
+        const Index sample = group->first_sample + __builtin_ctzll(indices);
+        memcpy(call->input_gradients[sample],
+               call->input_gradients[sample - get_repeat_distance(call, sample)],
+               4 * call->height * get_row_length(call));
     }
 }

@@ -137,6 +137,8 @@ FUNCTION bool forward_narrow(const ConvCall *shared_call) {
     for (Index slice = 0; slice < slice_count; slice++)
         transform_narrow_filters(call, slice, taps + slice * tap_count);
     for (Index sample = 0; sample < call->sample_count; sample++) {
+        if (get_repeat_distance(call, sample))
+            continue;
         transform_rows(call, call->inputs[sample], regions[ZERO_ROW], regions[LINES]);
         for (Index slice = 0; slice < slice_count; slice++)
             convolve_slice(call, regions[LINES], taps + slice * tap_count, sample, slice);

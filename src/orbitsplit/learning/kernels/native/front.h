@@ -162,7 +162,7 @@ static bool advance_front(Front *front, char *buffer, bool is_last, const Front 
         front->next_clips[sample] = draw_clip(&front->sampler);
     }
     set_next_inputs(chain, next_front);
-    return forward_chain(chain, front->batch);
+    return forward_chain(chain, front->batch, false);
 }
 
 /* Return the front of a (front, buffer) pair, or NULL with an exception. */

@@ -34,6 +34,8 @@ typedef struct {
     Index sample_count;
     const Value *const *inputs; /* One pointer per sample. */
     const Value *next_input;    /* A sample to prefetch after the last one, or NULL. */
+    /* For each sample, how far before it an equal input lies, or 0. It may be NULL. */
+    const uint8_t *repeat_distances;
     const Value *weight;
     uint8_t *mask; /* NULL in evaluation mode. */
     /* Forward pass only. */

@@ -17,6 +17,10 @@ INLINE Index count_lanes(Index channel_count, Index slice) {
 }
 INLINE Index count_windows(const ConvCall *call) { return (call->height / 2) * (call->width / 2); }
 
+INLINE Index get_repeat_distance(const ConvCall *call, Index sample) {
+    return call->repeat_distances ? call->repeat_distances[sample] : 0;
+}
+
 /* Load lane_count values, in 1..LANE_COUNT, and set the other lanes to zero. */
 INLINE Vector load_lanes(const Value *source, Index lane_count) {
     if (__builtin_expect(lane_count == LANE_COUNT, 1))

@@ -43,7 +43,7 @@ static bool run_forward_pass(ChainPass *pass, PyObject *arguments) {
         return PyErr_NoMemory();
     take_layer_memory(&(Allocator){(uintptr_t)pass->allocation, true}, chain, true);
     point_to_samples(last->gradients, chain->sample_count, output, last->output_count);
-    return forward_chain(chain, inputs) || PyErr_NoMemory();
+    return forward_chain(chain, inputs, true) || PyErr_NoMemory();
 }
 
 static PyObject *forward_pass(PyObject *module, PyObject *arguments) {

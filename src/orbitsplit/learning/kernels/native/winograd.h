@@ -292,6 +292,8 @@ FUNCTION bool forward_winograd(const ConvCall *call) {
     const Index prefetch_distance =
         1 + TILE_GROUP_SIZE / (divide_up(height - 1, 4) * divide_up(width - 1, 4));
     for (Index sample = 0; sample < call->sample_count; sample++) {
+        if (get_repeat_distance(call, sample))
+            continue;
         const char *next_input = get_later_input(call, sample + prefetch_distance);
         for (Index top = 0; top + 1 < height; top += 4) {
             const Value *rows[6];
