@@ -7,7 +7,7 @@ import pytest
 
 from orbitsplit import load_scenario
 from orbitsplit.fleet.power import BLOCK_PERIOD_COUNT, WATT_HOUR_NJ, PowerSupply
-from orbitsplit.fleet.solar import compute_zenith_cosine
+from orbitsplit.fleet.solar import GroundSunlight, compute_zenith_cosine
 
 # latitude_deg, longitude_deg, date, the zenith angle at 09:00 in degrees, and the day's Wh/m²
 REFERENCE = [
@@ -25,7 +25,8 @@ def create_supply(latitude_deg, longitude_deg, date, battery_wh, **energy):
     overrides = {"energy": {"deplete_batteries": True, **energy}}
     scenario = load_scenario(None, overrides | {"constellation.start_utc": f"{date}T00:00:00Z"})
     site, homes = np.array([[latitude_deg], [longitude_deg]], float), np.zeros(len(battery_wh), int)
-    return PowerSupply(scenario, *site, homes, np.array(battery_wh, float), homes)
+    sunlight = GroundSunlight(*site, scenario.constellation.get_start_utc().timestamp())
+    return PowerSupply(scenario, sunlight, homes, np.array(battery_wh, float), homes)
 
 
 @pytest.mark.parametrize(

@@ -12,9 +12,9 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from orbitsplit.fleet.geodesy import FloatArray
+from orbitsplit.fleet.geodesy import FloatArray, IntArray
 from orbitsplit.fleet.sensor_types import TypeIndices
-from orbitsplit.fleet.solar import compute_irradiance_w_m2
+from orbitsplit.fleet.solar import SOLAR_CONSTANT_W_M2, Sunlight
 from orbitsplit.scenario import Scenario
 from orbitsplit.units import NEVER_US, SECOND_US, WATT_HOUR_J
 
@@ -23,45 +23,44 @@ CHARGE_PERIOD_US = CHARGE_PERIOD_S * SECOND_US
 BLOCK_PERIOD_COUNT = 288  # one day
 FORECAST_PERIOD_COUNT = 366 * BLOCK_PERIOD_COUNT  # A panel that fails for a year always will.
 WATT_HOUR_NJ = WATT_HOUR_J * 1e9
-_Site = tuple[float, float, float]  # a latitude, a longitude and the mW of a panel there
+_Site = tuple[int, float]  # a relay, and the mW of a panel there
 
 
 class _Flows(NamedTuple):
     idle_mw: float
-    start_unix_s: float
+    sunlight: Sunlight
 
-    def compute_gains_nj(
-        self,
-        block: int,
-        latitude_deg: FloatArray | float,
-        longitude_deg: FloatArray | float,
-        solar_mw: FloatArray | float,
-    ) -> FloatArray:
-        """Return the net gain in each period of `block`, from the sunlight at its middle."""
-        periods = block * BLOCK_PERIOD_COUNT + np.arange(BLOCK_PERIOD_COUNT)
-        times_s = self.start_unix_s + (periods + 0.5) * CHARGE_PERIOD_S
-        irradiance = compute_irradiance_w_m2(latitude_deg, longitude_deg, times_s)
-        return (solar_mw * irradiance / 1000 - self.idle_mw) * (CHARGE_PERIOD_S * 1e6)
+    def compute_gains_nj(self, block: int, relays: IntArray, solar_mw: FloatArray) -> FloatArray:
+        """Return by site the net gain in each period of `block`."""
+        starts_s = list_period_starts_s(block)
+        irradiance = self.sunlight.compute_means_w_m2(relays, starts_s, CHARGE_PERIOD_S)
+        return (solar_mw[:, None] * irradiance / 1000 - self.idle_mw) * (CHARGE_PERIOD_S * 1e6)
+
+
+def list_period_starts_s(block: int) -> FloatArray:
+    periods = block * BLOCK_PERIOD_COUNT + np.arange(BLOCK_PERIOD_COUNT, dtype=np.float64)
+    return periods * CHARGE_PERIOD_S
 
 
 @functools.lru_cache(maxsize=8192)
 def _list_site_gains_nj(flows: _Flows, site: _Site, block: int) -> Sequence[float]:
-    return array("d", flows.compute_gains_nj(block, *site).tobytes())
+    return array(
+        "d", flows.compute_gains_nj(block, np.array(site[:1]), np.array(site[1:])).tobytes()
+    )
 
 
 class PowerSupply:
-    """A *deficit* is what a battery lacks of its capacity. A panel is where its sensor's home relay starts."""
+    """A *deficit* is what a battery lacks of its capacity. A panel has the sunlight of its sensor's home relay."""
 
     def __init__(
         self,
         scenario: Scenario,
-        latitude_deg: FloatArray,
-        longitude_deg: FloatArray,
+        sunlight: Sunlight,
         home_relay: NDArray[np.int64],
         battery_wh: FloatArray | None,
         type_index: TypeIndices,
     ) -> None:
-        """The coordinates are by relay. `battery_wh` is by sensor, and NaN for the scenario's value."""
+        """`battery_wh` is by sensor, and NaN for the scenario's value."""
         energy = scenario.energy
         own_wh = np.full(len(home_relay), np.nan) if battery_wh is None else battery_wh
         self.capacities_nj = np.where(np.isnan(own_wh), energy.battery_wh, own_wh) * WATT_HOUR_NJ
@@ -69,12 +68,11 @@ class PowerSupply:
         powers_mw, power_indices = np.unique(scenario.list_solar_mw(), return_inverse=True)
         self.has_panel: NDArray[np.bool_] = (powers_mw > 0)[power_indices][type_index]  # by sensor
         self.has_panels = bool(self.has_panel.any())
-        start_unix_s = scenario.constellation.get_start_utc().timestamp()
-        self._flows = _Flows(energy.idle_mw or 0, start_unix_s)
-        positions = list(zip(latitude_deg.tolist(), longitude_deg.tolist(), strict=True))
-        self._sites: list[_Site] = [(*item, mw) for mw in powers_mw.tolist() for item in positions]
-        self._site_columns = tuple(np.array(self._sites, np.float64).T[:, :, None])
-        site_offsets = len(positions) * power_indices[type_index]
+        self._flows = _Flows(energy.idle_mw or 0, sunlight)
+        relays = range(home_relay.max(initial=0) + 1)
+        self._sites: list[_Site] = [(relay, mw) for mw in powers_mw.tolist() for relay in relays]
+        self._site_columns = tuple(map(np.array, zip(*self._sites, strict=True)))
+        site_offsets = len(relays) * power_indices[type_index]
         self._site_indices: NDArray[np.int64] = home_relay + site_offsets  # by sensor
         self._block = (
             -1,
@@ -150,6 +148,8 @@ class PowerSupply:
         periods: range,
     ) -> int | None:
         """Return the end of the first of `periods` after which one of `sensors` has `required_nj`."""
+        if self._site_columns[1].max() * SOLAR_CONSTANT_W_M2 / 1000 < self._flows.idle_mw:
+            return None  # No period has a gain, so a year of orbits need not be propagated.
         # Either a battery gains what it lacks now, or it runs empty and then gains all that it needs.
         limits_nj = np.full((2, len(self._sites)), np.inf)
         gains = (required_nj - charges_nj, required_nj - np.minimum(charges_nj, 0))

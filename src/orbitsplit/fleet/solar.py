@@ -1,11 +1,38 @@
 """The sunlight on a level surface under a clear sky."""
 
+from collections.abc import Hashable
+from dataclasses import dataclass
+from typing import Protocol
+
 import numpy as np
 
-from orbitsplit.fleet.geodesy import FloatArray
+from orbitsplit.fleet.geodesy import FloatArray, IntArray
 from orbitsplit.units import DAY_S
 
+SOLAR_CONSTANT_W_M2 = 1361  # No panel gets more.
 _J2000_UNIX_S = 946_728_000  # 2000-01-01T12:00:00Z
+
+
+class Sunlight(Hashable, Protocol):
+    def compute_means_w_m2(
+        self, relays: IntArray, starts_s: FloatArray, period_s: int
+    ) -> FloatArray:
+        """Return by relay the irradiance of its sensors' panels in each period from `starts_s`."""
+
+
+@dataclass(eq=False)
+class GroundSunlight:
+    """The coordinates are by relay. The middle of a period stands for all of it."""
+
+    latitude_deg: FloatArray
+    longitude_deg: FloatArray
+    start_unix_s: float
+
+    def compute_means_w_m2(
+        self, relays: IntArray, starts_s: FloatArray, period_s: int
+    ) -> FloatArray:
+        sites = self.latitude_deg[relays, None], self.longitude_deg[relays, None]
+        return compute_irradiance_w_m2(*sites, self.start_unix_s + (starts_s + period_s / 2))
 
 
 def compute_zenith_cosine(

@@ -21,7 +21,9 @@ from orbitsplit.fleet.mobility import Mobility
 from orbitsplit.fleet.power import PowerSupply
 from orbitsplit.fleet.relays import Relays
 from orbitsplit.fleet.sensors import Sensors
+from orbitsplit.fleet.solar import GroundSunlight
 from orbitsplit.learning.learner import Learner
+from orbitsplit.orbits.eclipse import OrbitalSunlight
 from orbitsplit.protocol.consensus.record import VersionInfo
 from orbitsplit.protocol.invariants import InvariantError
 from orbitsplit.protocol.messages import LinkMessage, TrafficKind
@@ -53,12 +55,15 @@ class Environment:
     branch_counts: Counter[str] = field(default_factory=Counter)
     phases: tuple["Environment", ...] = ()  # of a fork: one for each of `scenario.list_phases`
     carrier_routes: CarrierRoutes | None = None
+    orbital_sunlight: OrbitalSunlight | None = None  # with panels on board
 
     @cached_property
     def power(self) -> PowerSupply:
         relays, sensors = self.relays, self.sensors
         traits = sensors.home_relay, sensors.battery_wh, sensors.type_index
-        return PowerSupply(self.scenario, relays.latitude_deg, relays.longitude_deg, *traits)
+        start_unix_s = self.scenario.constellation.get_start_utc().timestamp()
+        ground_sunlight = GroundSunlight(relays.latitude_deg, relays.longitude_deg, start_unix_s)
+        return PowerSupply(self.scenario, self.orbital_sunlight or ground_sunlight, *traits)
 
     def compute_sensor_durations(self, sensor: int, latency_us: int | None = None) -> StepDurations:
         """Return those of `sensor` in this phase. See `compute_step_durations`."""

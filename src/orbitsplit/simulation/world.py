@@ -18,6 +18,7 @@ from orbitsplit.fleet.sensors import Sensors, build_sensors
 from orbitsplit.learning.learner import Learner, build_learner
 from orbitsplit.learning.models.check_cache import use_cache_directory
 from orbitsplit.learning.plugins.datasets import load_job_dataset
+from orbitsplit.orbits.eclipse import build_orbital_sunlight
 from orbitsplit.protocol.aggregation.commit_rules import check_buffer_size
 from orbitsplit.protocol.aggregation.long_rounds import lengthen_rounds
 from orbitsplit.protocol.context import Environment
@@ -93,6 +94,7 @@ def build_world(
         policies=policies,
         dataset=dataset,
         carrier_routes=routes,
+        orbital_sunlight=build_orbital_sunlight(scenario),
     )
     if scenario.round.max_staleness_versions == "auto":
         world = _resolve_staleness(world, create_learner)

@@ -1,15 +1,19 @@
 """Recomputes each battery's charge from its sensor's history, the idle drain and the sunlight."""
 
+import itertools
 from collections.abc import Iterator
 from functools import cached_property
 from typing import Any, NamedTuple
 
+import msgspec
 import numpy as np
 
-from orbitsplit.fleet.power import BLOCK_PERIOD_COUNT, CHARGE_PERIOD_S, CHARGE_PERIOD_US
-from orbitsplit.fleet.solar import compute_irradiance_w_m2
+from orbitsplit.fleet.power import CHARGE_PERIOD_S, CHARGE_PERIOD_US, list_period_starts_s
+from orbitsplit.fleet.solar import GroundSunlight
+from orbitsplit.orbits.eclipse import OrbitalSunlight
+from orbitsplit.orbits.elements import Elements
 from orbitsplit.records import events
-from orbitsplit.units import WATT_HOUR_J
+from orbitsplit.units import WATT_HOUR_J, to_seconds
 from orbitsplit.verify.energy import (
     count_step_flops,
     list_battery_wh,
@@ -160,14 +164,19 @@ def _iterate_gains_j(records: RunIndex) -> Iterator[FloatArray]:
     info, scenario = records.run.info, records.scenario
     homes = np.repeat(np.arange(records.node_table.relay_count), info["relay_sensor_counts"])
     sites = np.array(info["relay_latitudes_deg"]), np.array(info["relay_longitudes_deg"])
-    panels_mw = list_panels_mw(records)
-    time_s = scenario.constellation.get_start_utc().timestamp() + CHARGE_PERIOD_S / 2
-    while True:
-        times_s = (
-            time_s + CHARGE_PERIOD_S * np.arange(BLOCK_PERIOD_COUNT, dtype=np.float64)[:, None]
-        )
-        time_s += CHARGE_PERIOD_S * BLOCK_PERIOD_COUNT
-        for row in compute_irradiance_w_m2(*sites, times_s):
+    start_utc, panels_mw = scenario.constellation.get_start_utc(), list_panels_mw(records)
+    ground = GroundSunlight(sites[0], sites[1], start_utc.timestamp())
+    elements = msgspec.convert(info.get("panel_orbits", []), list[Elements])
+    orbital, relays = OrbitalSunlight(elements, start_utc), np.arange(len(sites[0]))
+    # Before format 7, a panel on board had the sunlight of its relay's nominal site.
+    orbital_start_s = to_seconds(records.format_history.get_start_us(7))
+    for starts_s in map(list_period_starts_s, itertools.count()):
+        means = ground.compute_means_w_m2(relays, starts_s, CHARGE_PERIOD_S)
+        if elements:
+            is_orbital = starts_s + CHARGE_PERIOD_S > orbital_start_s
+            orbital_means = orbital.compute_means_w_m2(relays, starts_s, CHARGE_PERIOD_S)
+            means = np.where(is_orbital, orbital_means, means)
+        for row in means.T:
             powers_mw = panels_mw * row[homes] / 1000 - (scenario.energy.idle_mw or 0)
             yield powers_mw * (CHARGE_PERIOD_S / 1000)
 

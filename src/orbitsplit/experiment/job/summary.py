@@ -4,6 +4,7 @@ import itertools
 import math
 import platform
 from collections import Counter
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
@@ -92,6 +93,7 @@ def describe_run(world: World) -> dict[str, Any]:
         "sensor_clip_counts": clip_counts.tolist() if world.scenario.has_local_epochs() else [],
         "sensor_duty_cycles_us": _list_duty_cycles_us(world),
         **_describe_capacities(world),
+        **_describe_panel_orbits(world),
         "relay_latitudes_deg": relays.latitude_deg.tolist(),
         "relay_longitudes_deg": relays.longitude_deg.tolist(),
         "max_move_distance_km": world.scenario.mobility.max_distance_km,
@@ -140,6 +142,14 @@ def _describe_capacities(world: World) -> dict[str, Any]:
     return {
         "sensor_battery_wh": [None if math.isnan(item) else item for item in values_wh.tolist()]
     }
+
+
+def _describe_panel_orbits(world: World) -> dict[str, Any]:
+    """`verify` recomputes the eclipses, also after the file of the element sets has changed."""
+    if world.orbital_sunlight is None:
+        return {}
+    elements = (replace(item, origin="") for item in world.orbital_sunlight.elements)
+    return {"panel_orbits": msgspec.to_builtins(list(elements))}
 
 
 def describe_stations(world: World) -> dict[str, Any]:
