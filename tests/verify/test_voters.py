@@ -3,10 +3,12 @@
 import pytest
 from tests.protocol.harness import WINDOW_S
 from tests.seeded.promises import ViolationError
+from tests.seeded.trial import Trial
 from tests.verify.test_carriers import create_fault, postpone_method, run_trial
 from tests.verify.test_progress import list_violated_rules
 
 from orbitsplit import load_run
+from orbitsplit.protocol.consensus.leader import TermLeader
 from orbitsplit.protocol.custody.forwarder import Forwarder
 from orbitsplit.records import events
 from orbitsplit.records.format_history import FormatHistory
@@ -142,3 +144,17 @@ def test_replica_that_is_overdue_in_a_small_constellation_exempts_nothing(
     builder.add_fault("crash", [4], 50, 51)
     builder.add_fault("pause", victims, 420, 880)
     assert list_violated_rules(builder) == rules
+
+
+def test_both_checkers_report_a_protocol_that_logs_no_change_as_complete(monkeypatch):
+    report_voters = TermLeader._report_voters
+    logged_sets = []
+
+    def report_initial_voters_too(leader, *voter_sets):
+        logged_sets.extend(filter(None, voter_sets))
+        report_voters(leader, logged_sets[0], *voter_sets)
+
+    monkeypatch.setattr(TermLeader, "_report_voters", report_initial_voters_too)
+    with pytest.raises(ViolationError, match="P4: the change of the voters") as raised:
+        Trial(4).run(compares_checkers=True)
+    assert not [text for text in raised.value.args if text.startswith("disagreement")]
