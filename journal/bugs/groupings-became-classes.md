@@ -22,4 +22,4 @@ A run stores the imported arrays, so none changes.
 
 ## Test
 
-`test_only_species_become_classes` in `tests/data/test_label_layouts.py`
+`tests/data/test_directory_levels.py`

@@ -15,4 +15,4 @@ A list of names is never complete. So any other sibling of a split's directory i
 
 ## Test
 
-`test_split_directories_give_splits` and `test_ambiguous_directories_are_refused` in `tests/data/test_label_layouts.py`.
+`test_split_directories_give_splits` in `tests/data/test_label_layouts.py`, and `tests/data/test_directory_levels.py`.

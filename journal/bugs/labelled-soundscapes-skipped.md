@@ -21,4 +21,4 @@ Ids that all look like dates and share their subdirectories, as `110124/song/` a
 
 ## Test
 
-`test_only_species_become_classes` in `tests/data/test_label_layouts.py`
+`tests/data/test_directory_levels.py`
