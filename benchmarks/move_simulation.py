@@ -19,8 +19,8 @@ from threadpoolctl import threadpool_limits
 
 from orbitsplit.experiment.execution.capacity import Resources
 from orbitsplit.experiment.execution.executor import JobSize, Task
-from orbitsplit.experiment.sweep.cluster.rebalancing import MovePlanner
 from orbitsplit.experiment.sweep.pooling.job_progress import JobProgress
+from orbitsplit.experiment.sweep.pooling.rebalancing import MovePlanner
 from orbitsplit.scenario.sections.control import Stop
 
 MACHINE = Resources(900, 8, 30 << 30)

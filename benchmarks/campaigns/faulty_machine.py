@@ -9,7 +9,7 @@ The control directory's name is the host's. These files in it apply to the launc
 | `partition` | With the content `error`, each call fails as on a soft NFS mount. Otherwise it blocks. |
 | `trap` | `SIGNAL COUNT TEXT`: the launcher sends itself that signal before its COUNTth `link` or `rename` with TEXT in a path |
 | `lost-replies` | Each `link` and `rename` that succeeds raises what its repetition would, as NFS can |
-| `no-fencing` | The command takes every lease that it once had for valid |
+| `no-fencing` | The command takes each expired lease for valid, until its holder ends it |
 """
 
 import contextlib
@@ -80,6 +80,34 @@ class SharedDirectory:
         return call_function
 
 
+def disable_fencing() -> None:
+    from orbitsplit.experiment.sweep.log.entries import Claimed, Entry, Published, Released
+    from orbitsplit.experiment.sweep.log.state import SweepState
+
+    apply_entry = SweepState._apply_entry
+
+    def list_leases(state: SweepState) -> set[tuple[str, str, int]]:
+        return vars(state).setdefault("unfenced_leases", set())  # type: ignore[no-any-return]
+
+    def apply_without_expiry(state: SweepState, index: int, entry: Entry) -> None:
+        apply_entry(state, index, entry)
+        if isinstance(entry, Claimed):
+            list_leases(state).update((name, entry.worker_id, index) for name in entry.job_names)
+        elif isinstance(entry, Published | Released):
+            list_leases(state).remove((entry.job_name, entry.worker_id, entry.epoch))
+
+    def is_held(state: SweepState, lease: Any) -> bool:
+        return (lease.job_name, lease.worker_id, lease.epoch) in list_leases(state)
+
+    methods = {
+        "_apply_entry": apply_without_expiry,
+        "is_held": is_held,
+        "is_current": lambda *_: True,
+    }
+    for name, method in methods.items():
+        setattr(SweepState, name, method)
+
+
 def main() -> None:
     control_directory = Path(sys.argv.pop(1))
     shared = SharedDirectory(control_directory, sys.argv.pop(1))
@@ -87,9 +115,7 @@ def main() -> None:
     from orbitsplit.cli.main import main as run_command
 
     if shared.read_control("no-fencing") is not None:
-        from orbitsplit.experiment.sweep.joining.journal import SweepState
-
-        SweepState.is_held = lambda self, lease: True  # type: ignore[method-assign]
+        disable_fencing()
     os.stat = shared.wrap_stat(os.stat)
     os.link, os.rename = shared.wrap_commit(os.link), shared.wrap_commit(os.rename)
     os.replace = shared.wrap_commit(os.replace)

@@ -37,6 +37,7 @@ from sweep_study import (
     Results,
     damage_file,
     list_sweep_defects,
+    read_log_entries,
     run_undisturbed_sweeps,
     signal_processes,
 )
@@ -54,7 +55,7 @@ FAULTS = (
     *("full_shared_disk", "add", "trapped_kill", "trapped_pause", "lost_replies"),
 )
 STORAGE_FAULTS = ("damage", "second_launcher", "read_only", "unmount")
-TRAP_TEXTS = ("/", "/journal/", "/result", "/installing.", "/checkpoint/", "results.csv")
+TRAP_TEXTS = ("/", "/log/", "/result", "/installing.", "/checkpoints/", "results.csv")
 RETRYABLE_STATUSES = (-signal.SIGKILL, -signal.SIGTERM, 128 + signal.SIGINT, os.EX_TEMPFAIL)
 
 
@@ -160,10 +161,11 @@ class Schedule:
         path = {"report": "report.html", "extension": "jobs/seed-1/notes.txt"}.get(self._kind, "")
         if not (self.output / path).exists():
             self.defects.append(f"it lacks {path}")
-        for path in self.output.glob(".orbitsplit-leases/journal/*.json"):
-            entry = json.loads(path.read_text())
+        for entry in read_log_entries(self.output / ".orbitsplit-leases"):
             self.counts["expiry_count"] += entry.get("reason") == "lost"
-            self.counts["claim_count"] += entry["entry"] == "claimed" and bool(entry["job_name"])
+            self.counts["claim_count"] += sum(map(bool, entry.get("job_names", ()))) * (
+                entry["entry"] == "Claimed"
+            )
 
     def _format_command(self, disk: Path, *options: str) -> list[str]:
         options += ("--report",) * (self._kind == "report")
@@ -241,8 +243,7 @@ class Schedule:
 
     def _has_joined(self, machine: Machine) -> bool:
         """Before that, a command cannot tell an absent mount from a wrong path."""
-        paths = self.output.glob(".orbitsplit-leases/journal/*.json")
-        pids = (json.loads(path.read_text()).get("pid") for path in paths)
+        pids = (entry.get("pid") for entry in read_log_entries(self.output / ".orbitsplit-leases"))
         return bool(machine.job and machine.job.process.pid in pids)
 
     def _damage_job(self) -> None:

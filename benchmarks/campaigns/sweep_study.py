@@ -4,12 +4,14 @@ import contextlib
 import csv
 import hashlib
 import io
+import json
 import os
 import random
 import signal
 import subprocess
 import tomllib
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import psutil
@@ -22,7 +24,9 @@ from orbitsplit.records.export import write_history
 
 JOB_COUNT, VERSION_COUNT, SHORT_VERSION_COUNT = 4, 12, 3
 STRATEGY = """
+import json
 from pathlib import Path
+from typing import Any
 
 
 class ScaledAverage:
@@ -142,3 +146,11 @@ def damage_file(generator: random.Random, directory: Path) -> str:
                     path.unlink()
         return f"{kind} {path.relative_to(directory.parent)} at {offset}"
     return ""
+
+
+def read_log_entries(store_directory: Path) -> list[dict[str, Any]]:
+    """A commit has two lines, each with a checksum and a copy of its content."""
+    lines = (
+        path.read_text().splitlines()[0] for path in sorted(store_directory.glob("log/[0-9]*"))
+    )
+    return [entry for line in lines for entry in json.loads(line.partition(" ")[2])["entries"]]

@@ -15,6 +15,7 @@ if TYPE_CHECKING:
     from orbitsplit.experiment.sweep.command import run_sweep
     from orbitsplit.experiment.sweep.launcher import plan_job, run_job
     from orbitsplit.experiment.sweep.status import read_status
+    from orbitsplit.experiment.sweep.submission.store_worker import run_worker
     from orbitsplit.experiment.sweep.sweep_record import SweepResult
     from orbitsplit.inference.detection import predict_audio
     from orbitsplit.inference.evaluation import evaluate_run
@@ -40,6 +41,7 @@ __all__ = [
     "read_status",
     "run_job",
     "run_sweep",
+    "run_worker",
     "verify_run",
     "write_report",
 ]
@@ -62,6 +64,7 @@ _MODULE_NAMES = {
     "read_status": "experiment.sweep.status",
     "run_job": "experiment.sweep.launcher",
     "run_sweep": "experiment.sweep.command",
+    "run_worker": "experiment.sweep.submission.store_worker",
     "verify_run": "experiment.job.copied_records",
     "write_report": "experiment.analysis.report",
 }

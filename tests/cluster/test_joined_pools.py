@@ -1,5 +1,6 @@
 """A joined command without a job computes the others' rounds, behind the same authentication."""
 
+import contextlib
 import os
 import signal
 import socket
@@ -55,10 +56,11 @@ def find_local_job(directory):
 
 
 def find_pool_address(study):
-    for path in study.glob("out/.*/commands/*/pools"):
-        assert stat.S_IMODE(path.stat().st_mode) == 0o600
-        for address in msgspec.msgpack.decode(path.read_bytes(), type=PoolState).pools.values():
-            return address
+    for path in study.glob("out/.*/private/pools/*/[0-9]*"):
+        with contextlib.suppress(FileNotFoundError):  # Its writer has replaced it.
+            assert stat.S_IMODE(path.stat().st_mode) == 0o600
+            for address in msgspec.msgpack.decode(path.read_bytes(), type=PoolState).pools.values():
+                return address
     return None
 
 

@@ -11,8 +11,7 @@ from benchmarks import move_simulation
 
 from orbitsplit.experiment.execution.capacity import Resources
 from orbitsplit.experiment.execution.executor import JobSize, Task
-from orbitsplit.experiment.sweep.cluster import rebalancing
-from orbitsplit.experiment.sweep.cluster.rebalancing import MovePlanner
+from orbitsplit.experiment.sweep.pooling import rebalancing
 from orbitsplit.experiment.sweep.pooling.allocation import (
     MAX_POOL_COUNT,
     PoolDemand,
@@ -21,6 +20,7 @@ from orbitsplit.experiment.sweep.pooling.allocation import (
 )
 from orbitsplit.experiment.sweep.pooling.job_progress import JobProgress
 from orbitsplit.experiment.sweep.pooling.rate_model import RateModel
+from orbitsplit.experiment.sweep.pooling.rebalancing import MovePlanner
 from orbitsplit.scenario import format_scenario, load_scenario
 
 MACHINE = Resources(500, 8, 32 << 30)

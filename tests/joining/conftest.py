@@ -14,7 +14,7 @@ class Study:
 
     def __init__(self, directory, start):
         self.directory, self.output = directory, directory / "output"
-        self.path = directory / "sweep.toml"
+        self.path, self.store = directory / "sweep.toml", directory / "store"
         self._start = start
 
     def write_sweep(self, seeds, version_count, settings=""):
@@ -35,19 +35,36 @@ class Study:
         options = {"process_limit": 1, "report": False, "join": True} | options
         return run_sweep(self.path, self.directory / name, **options)
 
+    def start_worker(self, **arguments):
+        return self._start("worker", self.store, **arguments)
+
     def read_entries(self, kind):
-        paths = sorted(self.output.glob(".orbitsplit-leases/journal/*.json"))
-        entries = (json.loads(path.read_text()) for path in paths)
+        """Return the entries of that class, with one for each job of a claim and none of the report."""
+        entries = [
+            entry | {"job_name": name}
+            for entry in read_log_entries(self._find_store())
+            for name in entry.get("job_names", [entry.get("job_name")])
+        ]
         return [
-            entry for entry in entries if entry["entry"] == kind and entry.get("job_name") != ""
+            item for item in entries if item["entry"].lower() == kind and item["job_name"] != ""
         ]
 
     def list_checkpoints(self):
-        return sorted(self.output.glob(".orbitsplit-leases/jobs/*/*/checkpoint/*/copy/*.state"))
+        return sorted(self._find_store().glob("jobs/*/*/checkpoints/*/manifest"))
+
+    def _find_store(self):
+        return self.store if self.store.exists() else self.output / ".orbitsplit-leases"
 
     def assert_undisturbed_result(self):
         self.run_sweep("expected", join=False, verify=False)
         assert read_digests(self.output) == read_digests(self.directory / "expected")
+
+
+def read_log_entries(store_directory):
+    lines = (
+        path.read_text().splitlines()[0] for path in sorted(store_directory.glob("log/[0-9]*"))
+    )
+    return [entry for line in lines for entry in json.loads(line.partition(" ")[2])["entries"]]
 
 
 def read_digests(sweep_directory):

@@ -16,8 +16,9 @@ from tests.joining.conftest import read_digests
 
 from orbitsplit import InputError, load_run, read_status, verify_run
 from orbitsplit.cli.formatting import format_status
-from orbitsplit.experiment.sweep.joining import checks, generation
+from orbitsplit.experiment.sweep.joining import generation
 from orbitsplit.experiment.sweep.scheduler import Scheduler
+from orbitsplit.experiment.sweep.worker import checks, platforms
 from orbitsplit.records.machine import Platform
 
 FREQUENT_CHECKPOINTS = "runtime.checkpoint_interval_s = 0.1\n"
@@ -66,10 +67,12 @@ def test_commands_that_start_together_share_the_jobs_and_leave_an_ordinary_sweep
 
 def test_late_command_gets_a_running_job(study):
     study.write_sweep([1, 2], 5000, f"runtime.lease_timeout_s = 24\n{NO_CHECKPOINTS}")
-    first = study.start_command()
+    cores = sorted(os.sched_getaffinity(0))  # The planner moves a job only to cores that it needs.
+    first = study.start_command(shell_prefix=f"exec taskset -c {cores[0]}")
     first.wait_until(lambda: len(study.read_entries("claimed")) == 2)
     wait_for_version(study, first, 2)
-    study.start_command().wait_until(lambda: count_held_jobs(study) == [1, 1])
+    second = study.start_command(shell_prefix=f"exec taskset -c {cores[-1]}")
+    second.wait_until(lambda: count_held_jobs(study) == [1, 1])
     assert len(study.read_entries("released")) == 1
     first.wait_until(study.list_checkpoints)
 
@@ -89,12 +92,12 @@ def test_sigterm_publishes_a_checkpoint_from_which_any_command_continues(study, 
     assert [status["state"], status["commands"][0]["state"], job["state"]] == ["interrupted"] * 3
     assert job["version"] >= 3 and job["waiting_for"] == "a command; none is running"
     [checkpoint_path] = study.list_checkpoints()
-    assert int(checkpoint_path.stem) > 0
-    # A former holder that wakes can leave a later checkpoint without its increments.
-    epoch_directory = checkpoint_path.parents[3]
-    stale_directory = shutil.copytree(epoch_directory, epoch_directory.with_name("000000000-stale"))
-    for path in list(stale_directory.glob("checkpoint/checkpoints/copy/*")):
-        path.rename(path.with_stem("9" * 15)) if path.suffix else path.unlink()
+    assert int(checkpoint_path.parent.name) > 0
+    with (study.output / "results.csv").open(newline="") as stream:
+        assert [row["status"] for row in csv.DictReader(stream)] == ["interrupted"]
+    # A former holder that wakes can leave a later checkpoint that is damaged.
+    stale_name = f"{0:09d}/checkpoints/{'9' * 15}/manifest"
+    write_files(checkpoint_path.parents[3], {stale_name: "damaged"})
     version_count = job["version"] + 20
     study.write_sweep([1], version_count, STRATEGY_SETTINGS + NO_CHECKPOINTS + external)
     (study.directory / "strategy.py").write_text(
@@ -160,12 +163,12 @@ def test_command_that_differs_from_a_live_one_says_why(study, monkeypatch):
     with monkeypatch.context() as patch:
         patch.setattr(generation, "SOURCE_DIGEST", "other")
         expect_refusal("another version of orbitsplit")
-    own = generation.describe_platform()
+    own = platforms.describe_platform()
     for platform, pattern in [
         (Platform("other", own.cpu, own.libraries), 'instruction set .* has "other"'),
         (Platform(own.instruction_set, own.cpu, "numpy 1"), "this command has numpy 1"),
     ]:
-        monkeypatch.setattr(generation, "describe_platform", lambda _, platform=platform: platform)
+        monkeypatch.setattr(platforms, "describe_platform", lambda _, platform=platform: platform)
         expect_refusal(pattern)
     assert len(study.read_entries("joined")) == 1
 

@@ -1,8 +1,9 @@
-"""Every writer of a joined sweep goes through its journal, even where locks are local to a machine."""
+"""Every writer of a joined sweep goes through its log, even where locks are local to a machine."""
 
 import errno
 import os
 import signal
+from types import SimpleNamespace
 
 import pytest
 from tests.cluster.loopback import patch_environment
@@ -11,11 +12,21 @@ from tests.joining.test_restarts import SHORT_LEASE, fail_once
 
 from orbitsplit import InputError, read_status, run_job
 from orbitsplit.errors import StorageUnavailableError
-from orbitsplit.experiment.sweep.joining import command, commands
+from orbitsplit.experiment.sweep.joining import command
 from orbitsplit.experiment.sweep.joining.final_report import publish_final_report
-from orbitsplit.experiment.sweep.joining.journal import Joined, Journal, Left, Published, Released
-from orbitsplit.experiment.sweep.joining.membership import Membership
-from orbitsplit.experiment.sweep.joining.status import JoinedStatus
+from orbitsplit.experiment.sweep.joining.shared_directory import SharedDirectory, open_leases
+from orbitsplit.experiment.sweep.log.entries import (
+    Claimed,
+    JobAdded,
+    Joined,
+    Left,
+    Published,
+    Released,
+)
+from orbitsplit.experiment.sweep.log.heartbeats import HeartbeatMonitor
+from orbitsplit.experiment.sweep.log.membership import Membership
+from orbitsplit.experiment.sweep.log.status import LogStatus
+from orbitsplit.experiment.sweep.worker.held_job import HeldJob
 
 
 def extend_job(study, **options):
@@ -37,8 +48,8 @@ def join_members(tmp_path):
 
     def join_members(count):
         for _ in range(count):
-            members.append(Membership(tmp_path, 1, 60))
-            assert members[-1].join_generation("first", "" if len(members) == 1 else None)
+            members.append(member := Membership(open_leases(tmp_path), str(len(members)), 1, 60))
+            assert member.log.append_entry(member.create_joined_entry(""))
         return members
 
     (tmp_path / "jobs").mkdir()
@@ -50,10 +61,9 @@ def join_members(tmp_path):
 def test_run_is_refused_until_the_lease_of_another_machine_has_expired(study):
     study.write_sweep([1], 1)
     study.run_sweep()
-    (journal := Journal(study.output)).read_entries()
-    assert journal.append_entry(Joined("other", journal.state.generation_id, "node2", 7, 1, 1000))
-    directory = commands.get_command_directory(study.output, "other")
-    path = write_files(directory, {commands.COUNTER_FILE: "1"}) / commands.COUNTER_FILE
+    (log := open_leases(study.output)).read_entries()
+    assert log.append_entry(Joined("other", log.state.generation_id, "node2", 7, 1, 1000))
+    (path := study.output / ".orbitsplit-leases/heartbeats/other.1").touch()
     with pytest.raises(InputError, match="in use by process 7 on node2"):
         extend_job(study)
     os.utime(path, (0, path.stat().st_mtime - 1001))
@@ -92,13 +102,15 @@ def test_joined_command_is_refused_while_a_job_runs_by_itself(study, version_gat
 
 @pytest.mark.parametrize("is_checked", [False, True], ids=["while_drawing", "after_its_check"])
 def test_expired_command_replaces_no_report(tmp_path, join_members, monkeypatch, is_checked):
-    stale, current = join_members(2)
-    stale.journal.read_entries()
+    stale, current = (
+        SharedDirectory(tmp_path, item.log, item.worker_id) for item in join_members(2)
+    )
+    stale.log.read_entries()
     names = ("report.html", "figures/map.csv")
 
     def publish_current_report():
         monkeypatch.undo()
-        assert current.journal.append_entry(Left(stale.command_id, "lost"))
+        assert current.log.append_entry(Left(stale.worker_id, "lost"))
         files = dict.fromkeys(names, "current")
         publish_final_report(current, b"current", lambda directory: write_files(directory, files))
 
@@ -161,39 +173,42 @@ def test_command_that_joins_again_keeps_its_snapshot(study):
     study.assert_undisturbed_result()
 
 
-def test_failure_is_final_only_once_every_command_has_tried(join_members, monkeypatch):
-    """Two have succeeded before their machine broke, and the third is silent."""
-    first, second, third = members = join_members(3)
-    monkeypatch.setattr(commands.CommandMonitor, "is_silent", lambda *_: True)
-    for member in (first, second):
-        lease = member.claim_lease(member.command_id)
-        assert member.journal.append_entry(
-            Published(member.command_id, lease.job_name, lease.epoch)
-        )
+def test_failure_is_final_only_once_every_command_has_tried(join_members, tmp_path):
+    """Each has succeeded before its machine broke. Their heartbeats do not matter."""
+    members = join_members(3)
+    job = SimpleNamespace(name="job", directory=tmp_path, state="ended", size=None)
+    job.summary = {"status": "failed", "reason": "broken"}
     for member in members:
-        lease = member.claim_lease("job")
-        assert member.is_failure_final("job") == (member is third)
-        assert member.journal.append_entry(
-            Released(member.command_id, "job", lease.epoch, "broken")
+        log, own_id = member.log, member.worker_id
+        assert log.append_entry(JobAdded(own_id, "", "")) and log.append_entry(
+            Claimed(own_id, (own_id,))
         )
+        assert log.append_entry(Published(own_id, own_id, log.state.last_epoch))
+    assert log.append_entry(JobAdded("job", "", ""))
+    for member in members:
+        assert member.log.append_entry(Claimed(member.worker_id, ("job",)))
+        lease = member.log.state.leases["job"]
+        view = HeldJob(job, lease).create_view(member.log.state)
+        assert view.is_failure_final == (member is members[-1])
+        assert member.log.append_entry(Released(member.worker_id, "job", lease.epoch, "broken"))
 
 
 def test_status_survives_a_departure_between_two_observations(tmp_path, join_members, monkeypatch):
     _, leaving = members = join_members(2)
-    (journal := Journal(tmp_path)).read_entries()
-    observe_commands = commands.CommandMonitor.observe_commands
+    (log := open_leases(tmp_path)).read_entries()
+    observe_workers = HeartbeatMonitor.observe_workers
 
     def observe_once(monitor):
-        if leaving.command_id in monitor.observations and leaving.journal.append_entry(
-            Left(leaving.command_id, "interrupted")
+        if leaving.worker_id in monitor.observations and leaving.log.append_entry(
+            Left(leaving.worker_id, "interrupted")
         ):
-            journal.read_entries()
+            log.read_entries()
             return False  # The next observation is not due.
-        return observe_commands(monitor)
+        return observe_workers(monitor)
 
-    monkeypatch.setattr(commands.CommandMonitor, "observe_commands", observe_once)
-    assert JoinedStatus(journal).describe_commands()
-    assert list(journal.state.commands) == [members[0].command_id]
+    monkeypatch.setattr(HeartbeatMonitor, "observe_workers", observe_once)
+    assert LogStatus(log, "command").describe_workers()
+    assert list(log.state.workers) == [members[0].worker_id]
 
 
 def test_sweep_that_is_read_only_at_the_start_is_retryable(study, monkeypatch):

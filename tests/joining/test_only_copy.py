@@ -26,7 +26,10 @@ from tests.joining.test_commands import FREQUENT_CHECKPOINTS, wait_for_version
 from tests.joining.test_restarts import SHORT_LEASE
 
 from orbitsplit import InputError, load_run
-from orbitsplit.experiment.sweep.joining import checkpoints, held_job, results, scheduler
+from orbitsplit.experiment.execution.local_executor import LocalExecutor
+from orbitsplit.experiment.job.transfer import Epoch, result_staging, upload_artifacts
+from orbitsplit.experiment.sweep.joining.joined_worker import JoinedWorker
+from orbitsplit.experiment.sweep.joining.shared_directory import open_leases
 from orbitsplit.records.checksums import RecordChecker
 
 UNPRIVILEGED = "exec setpriv --bounding-set=-dac_override" if os.geteuid() == 0 else "exec"
@@ -129,25 +132,17 @@ def test_every_attempt_of_a_failed_extension_leaves_its_artifacts(study):
     assert ["6" in path.read_text() for path in paths] == [False, True, True, True]
 
 
-def test_checkpoint_does_not_revert_an_artifact(tmp_path, monkeypatch):
-    monkeypatch.setattr(checkpoints.CheckpointCopy, "import_copy", lambda *_: None)
-    names = ("artifacts/1/vm/steps.csv", "artifacts/1/vm/other.csv")
-    source = write_files(tmp_path / "checkpoint", dict.fromkeys(names, "1"))
-    directory = write_files(tmp_path / "job", {names[0]: "1 2"})
-    checkpoints.copy_checkpoint(source, directory)
-    assert [(directory / name).read_text() for name in names] == ["1 2", "1"]
-
-
 def test_retry_keeps_the_rows_that_follow_a_failed_jobs_checkpoint(study):
     write_files(study.directory, {"strategy.py": FAILING_STRATEGY})
     study.write_sweep([1], 8, STRATEGY_SETTINGS + FREQUENT_CHECKPOINTS)
     study.start_command(environment={"FAILING_VERSION": "6"}).expect_exit(1)
     texts = {path: path.read_text() for path in list_artifacts(study.output, "versions.log")}
+    directory = study.output / "jobs/seed-1"
     assert texts and all(text.endswith("6\n") for text in texts.values())
     # Without a failure that follows, the published copy is as old as its checkpoint.
-    for path in list(study.output.glob(".orbitsplit-leases/jobs/**/versions.log")):
-        path.unlink()
-        path.write_text("1\n")
+    for path in texts:
+        former = write_files(study.directory / "former", {str(path.relative_to(directory)): "1\n"})
+        upload_artifacts(open_leases(study.output).store, Epoch("seed-1", 0, ""), former)
     assert study.run_sweep().verdict.passed
     assert {path: path.read_text() for path in texts} == texts
 
@@ -158,8 +153,8 @@ def test_result_waits_for_its_data_file(study):
     study.path.write_text(f'base = "{scenario_path}"\nstop.max_versions = 1\ngrid.seed = [1]\n')
     hidden_path, ended_counts = data_path.with_name("unmounted"), []
 
-    def hide_data_at_the_end(self):
-        results = wait_for_results(self)
+    def hide_data_at_the_end(self, timeout_s):
+        results = wait_for_results(self, timeout_s)
         if any(result.task.kind == "job" for result in results) and not ended_counts:
             ended_counts.append(0)
             data_path.rename(hidden_path)
@@ -169,23 +164,23 @@ def test_result_waits_for_its_data_file(study):
                 hidden_path.rename(data_path)
         return results
 
-    wait_for_results = scheduler.Scheduler._wait_for_results
+    wait_for_results = LocalExecutor.wait_for_results
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(scheduler.Scheduler, "_wait_for_results", hide_data_at_the_end)
+        patch.setattr(LocalExecutor, "wait_for_results", hide_data_at_the_end)
         assert study.run_sweep().verdict.passed
     assert len(ended_counts) > 3 and len(study.read_entries("claimed")) == 1
 
 
 def test_full_output_directory_only_delays_a_fetch(study, monkeypatch):
     study.write_sweep([1, 2], 1, "runtime.lease_timeout_s = 10\n")
-    inherit_checkpoint, failures = held_job.HeldJob.inherit_checkpoint, [1, 2]
+    restore_checkpoint, failures = JoinedWorker._restore_checkpoint, [1, 2]
 
-    def fail_twice(held):
-        if held.job.name == "seed-2" and failures and failures.pop():
+    def fail_twice(self, job, *arguments):
+        if job.name == "seed-2" and failures and failures.pop():
             raise OSError(errno.ENOSPC, "full", str(study.output / "file"))
-        return inherit_checkpoint(held)
+        return restore_checkpoint(self, job, *arguments)
 
-    monkeypatch.setattr(held_job.HeldJob, "inherit_checkpoint", fail_twice)
+    monkeypatch.setattr(JoinedWorker, "_restore_checkpoint", fail_twice)
     assert study.run_sweep().verdict.passed
     assert not failures and len(study.read_entries("claimed")) == 2
 
@@ -225,7 +220,7 @@ def test_unreadable_local_summary_is_no_invalid_input(study, monkeypatch):
         (job.directory / "summary.json").write_bytes(b"\xac")
         self._end_attempt(job, result)
 
-    monkeypatch.setattr(scheduler.JoinedScheduler, "_end_attempt", damage_summary)
+    monkeypatch.setattr(JoinedWorker, "_end_attempt", damage_summary)
     assert study.run_sweep().verdict.passed
     assert len(study.read_entries("claimed")) == 2
 
@@ -237,16 +232,15 @@ def test_damaged_result_is_not_published(study, monkeypatch, name, is_copy_damag
     study.write_sweep([1], 2, SHORT_LEASE.replace("1", "10"))
     names = [name]
 
-    def stage_damaged_result(job_directory, epoch_directory):
+    def stage_damaged_result(job_directory, staged, copy_result=result_staging._copy_result):
         if names and not is_copy_damaged:
             flip_bit(job_directory / names.pop())
-        staged = results.stage_result(job_directory, epoch_directory)
+        copy_result(job_directory, staged)
         if names:
             (path := staged / names.pop()).unlink()  # It may be a hard link.
             path.write_bytes((job_directory / name).read_bytes()[:-1])
-        return staged
 
-    monkeypatch.setattr(held_job, "stage_result", stage_damaged_result)
+    monkeypatch.setattr(result_staging, "_copy_result", stage_damaged_result)
     assert study.run_sweep().verdict.passed
     assert len(study.read_entries("claimed")) == 2 - is_copy_damaged
     assert RecordChecker(study.output / "jobs/seed-1").list_defects() == set()

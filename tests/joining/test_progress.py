@@ -1,15 +1,13 @@
 """What `watch` and `status` can read of a joined sweep's jobs before they are in jobs/."""
 
-import shutil
-
 from orbitsplit import read_status
-from orbitsplit.experiment.sweep.joining.journal import Journal
 from orbitsplit.experiment.sweep.joining.progress import ProgressCopier
 from orbitsplit.experiment.sweep.joining.results import RESULT_NAME, get_epoch_directory
-from orbitsplit.experiment.sweep.joining.status import JoinedStatus
+from orbitsplit.experiment.sweep.joining.shared_directory import open_leases
+from orbitsplit.experiment.sweep.log.status import LogStatus
 
 
-def test_copy_follows_appends_and_replacements_until_the_job_or_the_command_ends(tmp_path):
+def test_copy_follows_appends_and_replacements_until_the_job_ends(tmp_path):
     job_directory, command_directory = tmp_path / "job", tmp_path / "command"
     for directory in (job_directory, command_directory):
         directory.mkdir()
@@ -31,18 +29,15 @@ def test_copy_follows_appends_and_replacements_until_the_job_or_the_command_ends
     assert (copy_path / "scenario.toml").read_text() == "seed = 1"
     copier.copy_progress({})
     assert not copy_path.exists()
-    shutil.rmtree(command_directory)
-    assert copy_metrics() is None
-    assert not command_directory.exists()
 
 
 def test_job_whose_result_is_not_installed_yet_is_not_pending(study, monkeypatch):
     study.write_sweep([1], 2)
     study.run_sweep(verify=False)
-    (journal := Journal(study.output)).read_entries()
-    epoch_directory = get_epoch_directory(study.output, journal.state.results["seed-1"])
+    (log := open_leases(study.output)).read_entries()
+    epoch_directory = get_epoch_directory(study.output, log.state.results["seed-1"])
     epoch_directory.mkdir(parents=True, exist_ok=True)
     (study.output / "jobs/seed-1").rename(epoch_directory / RESULT_NAME)
-    monkeypatch.setattr(JoinedStatus, "is_live", lambda status: True)
+    monkeypatch.setattr(LogStatus, "is_live", lambda status: True)
     job = read_status(study.output)["jobs"]["seed-1"]
     assert (job["state"], job["version"]) == ("publishing", 2)

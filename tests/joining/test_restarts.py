@@ -11,8 +11,8 @@ import pytest
 
 from orbitsplit import InputError, load_run
 from orbitsplit.errors import StorageUnavailableError
-from orbitsplit.experiment.sweep.joining.checks import JoinedChecks
-from orbitsplit.experiment.sweep.joining.outages import OutageMonitor
+from orbitsplit.experiment.sweep.worker.checks import WorkerChecks
+from orbitsplit.experiment.sweep.worker.outages import OutageMonitor
 from orbitsplit.scenario.sections.control import Runtime
 
 SHORT_LEASE = "runtime.lease_timeout_s = 1\n"
@@ -65,7 +65,7 @@ def test_unmount_during_the_checks_is_no_invalid_input(study, monkeypatch):
         study.output.rename(study.directory / "unmounted")
         raise InputError("data.npz: No such file or directory")
 
-    monkeypatch.setattr(JoinedChecks, "check_first_jobs", unmount_and_refuse)
+    monkeypatch.setattr(WorkerChecks, "check_first_jobs", unmount_and_refuse)
     with pytest.raises(StorageUnavailableError):
         study.run_sweep()
     assert not study.output.exists()
@@ -79,13 +79,13 @@ def test_check_that_fails_after_a_restart_is_repeated(study, monkeypatch):
         raise InputError("data.npz is absent")
 
     hide_data = fail_once(
-        lambda: monkeypatch.setattr(JoinedChecks, "check_first_jobs", refuse_once)
+        lambda: monkeypatch.setattr(WorkerChecks, "check_first_jobs", refuse_once)
     )
     assert study.run_sweep(progress_callback=hide_data).verdict.passed
 
 
 def test_read_only_output_directory_is_an_outage(tmp_path):
-    monitor = OutageMonitor(tmp_path / "output", tmp_path / "local", Runtime())
+    monitor = OutageMonitor("output", tmp_path / "local", Runtime())
     with monitor.tolerate_errors():
         raise OSError(errno.EROFS, "read-only", str(tmp_path / "output/file"))
     with pytest.raises(OSError), monitor.tolerate_errors():

@@ -9,8 +9,12 @@ from pathlib import Path
 import pytest
 from tests.experiment.studies import write_files
 
-from orbitsplit.experiment.sweep.joining import replacement, results
-from orbitsplit.experiment.sweep.joining.journal import Lease, Published
+from orbitsplit.experiment.job.transfer.result_staging import _copy_result
+from orbitsplit.experiment.sweep import replacement
+from orbitsplit.experiment.sweep.joining import results
+from orbitsplit.experiment.sweep.joining.former_leases import close_former_journal
+from orbitsplit.experiment.sweep.log.entries import Published
+from orbitsplit.experiment.sweep.log.state import Lease
 from orbitsplit.records.layout import CHECKPOINT_REQUEST_FILE
 
 USER_FILES = {"notes.txt": "mine", "versions/plot.png": "mine", "artifacts/2/vm/later.txt": "mine"}
@@ -26,13 +30,13 @@ def stage_result(sweep_directory, epoch, text):
     files = dict.fromkeys(names, text)
     source = write_files(sweep_directory / f"local-{epoch}", files)
     directory = results.create_epoch_directory(sweep_directory, Lease("job", "a", epoch))
-    results.stage_result(source, directory)
+    _copy_result(source, directory / "result")
     return Published("a", "job", epoch), files
 
 
 def finish_installation(sweep_directory, result):
     results.install_result(sweep_directory, result)
-    results.remove_superseded_files(sweep_directory, result)
+    results.remove_staged_results(sweep_directory, result)
 
 
 def read_files(directory):
@@ -107,13 +111,14 @@ def test_leases_can_be_deleted_after_a_kill_at_any_rename(tmp_path, monkeypatch)
 
 
 def test_installation_that_format_5_began_is_completed(tmp_path):
-    for name in (".orbitsplit-leases", "jobs"):
-        (tmp_path / name).mkdir()
-    result, files = stage_result(tmp_path, 1, "new")
-    directory = results.get_epoch_directory(tmp_path, result)
+    (tmp_path / "jobs").mkdir()
+    entry = '{"entry": "published", "command_id": "a", "job_name": "job", "epoch": 1}'
+    leases = write_files(tmp_path / ".orbitsplit-leases", {"journal/000000002.json": entry})
+    directory, files = leases / "jobs/job/000000001-a", {"summary.json": "new"}
     write_files(directory / "previous", {".replaced": "", "summary.json": "old", "a.txt": "mine"})
-    write_files(directory / "result", {"b.txt": "mine"})
-    finish_installation(tmp_path, result)
+    write_files(directory / "result", files | {"b.txt": "mine"})
+    close_former_journal(tmp_path)
+    assert read_files(leases) == {}
     assert read_files(tmp_path / "jobs/job") == files | {"a.txt": "mine", "b.txt": "mine"}
 
 
@@ -149,7 +154,7 @@ def test_extension_keeps_any_artifact(tmp_path):
     write_files(tmp_path / "local", {"artifacts/2/vm/.state.tmp": "second"})
     (tmp_path / "local" / CHECKPOINT_REQUEST_FILE).touch()
     directory = results.create_epoch_directory(tmp_path, Lease("job", "a", 1))
-    results.stage_result(tmp_path / "local", directory)
+    _copy_result(tmp_path / "local", directory / "result")
     finish_installation(tmp_path, Published("a", "job", 1))
     assert read_files(job_directory) == {
         "artifacts/1/vm/log.txt": "first",
@@ -169,7 +174,7 @@ def test_extension_keeps_the_users_edit_of_an_earlier_artifact(tmp_path):
         (job_directory / name).unlink()
         (job_directory / name).write_text("edited")
     directory = results.create_epoch_directory(tmp_path, Lease("job", "a", 1))
-    results.stage_result(tmp_path / "local", directory)
+    _copy_result(tmp_path / "local", directory / "result")
     finish_installation(tmp_path, Published("a", "job", 1))
     assert read_files(job_directory) == dict.fromkeys(names, "edited")
 

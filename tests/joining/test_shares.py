@@ -3,12 +3,15 @@
 from hypothesis import given
 from hypothesis import strategies as st
 
-from orbitsplit.experiment.sweep.joining.shares import Load, count_claimable_jobs, should_hand_over
+from orbitsplit.experiment.sweep.worker.shares import Load, count_claimable_jobs
 
 
 def claim_greedily(loads, job_count):
     for index, load in enumerate(loads):
-        count = count_claimable_jobs(load, loads[:index] + loads[index + 1 :], job_count)
+        free_count = job_count - sum(other.job_count for other in loads)
+        count = count_claimable_jobs(
+            load, loads[:index] + loads[index + 1 :], free_count, job_count
+        )
         loads[index] = load._replace(job_count=load.job_count + count)
     return [load.job_count for load in loads]
 
@@ -29,13 +32,4 @@ def test_equal_commands_differ_by_at_most_one_job():
 
 
 def test_share_of_a_command_without_room_is_not_reserved():
-    assert count_claimable_jobs(Load(8, 0), [Load(8, 1, has_room=False)], 10) == 9
-
-
-def test_job_is_handed_over_only_to_a_command_with_half_the_load():
-    assert should_hand_over(Load(8, 2), [Load(8, 0)])
-    assert should_hand_over(Load(8, 8), [Load(8, 3)])
-    assert not should_hand_over(Load(8, 1), [Load(64, 0)])
-    assert not should_hand_over(Load(8, 5), [Load(8, 3)])
-    assert not should_hand_over(Load(8, 8), [Load(8, 0, has_room=False)])
-    assert not should_hand_over(Load(64, 4), [Load(2, 0)])
+    assert count_claimable_jobs(Load(8, 0), [Load(8, 1, has_room=False)], 9, 10) == 9

@@ -10,7 +10,7 @@ from typing import Annotated
 
 import typer
 
-from orbitsplit.cli.parameters import Overrides, ScenarioPath
+from orbitsplit.cli.parameters import Overrides, ScenarioPath, refuse_url
 from orbitsplit.data.clip_settings import (
     DEFAULT_TEST_FRACTION,
     DEFAULT_VALIDATION_FRACTION,
@@ -41,6 +41,7 @@ def import_recordings(
         typer.Option(
             "--output",
             metavar="DATA.npz",
+            callback=refuse_url,
             help="Never overwritten. Without a suffix: a directory of .npy files, for data larger than memory.",
         ),
     ],
@@ -160,7 +161,10 @@ def export_contacts(
     scenario_path: ScenarioPath,
     contact_format: Annotated[ContactFormat, typer.Option("--format")] = ContactFormat.CSV,
     output_path: Annotated[
-        Path | None, typer.Option("--output", metavar="FILE", help="Absent: standard output.")
+        Path | None,
+        typer.Option(
+            "--output", metavar="FILE", callback=refuse_url, help="Absent: standard output."
+        ),
     ] = None,
     duration_s: Annotated[float, typer.Option(help="Contacts that start by this time.")] = 86400,
     overrides: Overrides = None,

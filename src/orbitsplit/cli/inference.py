@@ -8,7 +8,7 @@ from typing import Annotated, Any
 
 import typer
 
-from orbitsplit.cli.parameters import JsonFlag, OutputDirectory, RunPath
+from orbitsplit.cli.parameters import JsonFlag, OutputDirectory, RunPath, refuse_url
 from orbitsplit.cli.streams import divert_standard_output
 from orbitsplit.data.clip_settings import DEFAULT_MIN_SCORE
 
@@ -88,7 +88,10 @@ def write_detections(
         list[Path], typer.Argument(metavar="AUDIO...", help="Recordings, or directories of them.")
     ],
     output_path: Annotated[
-        Path, typer.Option("--output", metavar="DETECTIONS.csv", help="Never overwritten.")
+        Path,
+        typer.Option(
+            "--output", metavar="DETECTIONS.csv", callback=refuse_url, help="Never overwritten."
+        ),
     ],
     raven_path: Annotated[
         Path | None,

@@ -21,6 +21,8 @@ from orbitsplit.cli.formatting import SUMMARY_WARNINGS, describe_outcome, format
 from orbitsplit.cli.inference import export_model, print_evaluation, write_detections
 from orbitsplit.cli.parameters import (
     Cluster,
+    Host,
+    InstanceCredentialsFlag,
     JsonFlag,
     OutputDirectory,
     Overrides,
@@ -197,10 +199,12 @@ def launch_sweep(
         bool,
         typer.Option("--join", help="Share the jobs with equal commands on any machines."),
     ] = False,
-    host: Annotated[
+    host: Host = None,
+    store: Annotated[
         str | None,
-        typer.Option(metavar="ADDRESS", help="With --join: where the others reach this machine."),
+        typer.Option(metavar="URL", help="Submit the jobs to this store, for `orbitsplit worker`."),
     ] = None,
+    instance_credentials: InstanceCredentialsFlag = False,
     verify: VerifyFlag = True,
     report: ReportFlag = True,
 ) -> None:
@@ -220,6 +224,8 @@ def launch_sweep(
             cluster=cluster,
             join=join,
             host=host,
+            store=store,
+            instance_credentials=instance_credentials,
             progress_callback=progress_callback,
         )
     statuses = [job.get_status() for job in result.jobs]
@@ -235,12 +241,39 @@ def launch_sweep(
     _exit_with_result(statuses, result.verdict, result.report_path)
 
 
+@app.command("worker")
+def launch_worker(
+    store: Annotated[str, typer.Argument(metavar="URL", help="The store of `sweep --store`.")],
+    host: Host = None,
+    instance_credentials: InstanceCredentialsFlag = False,
+) -> None:
+    """Compute a submitted sweep's jobs until it is complete."""
+    from orbitsplit.cli.progress import show_progress
+    from orbitsplit.experiment.sweep.submission.store_worker import run_worker
+
+    with show_progress("Any worker continues the jobs.", "waiting for a job") as progress_callback:
+        run_worker(
+            store,
+            host=host,
+            instance_credentials=instance_credentials,
+            progress_callback=progress_callback,
+        )
+    print("The sweep is complete.")
+
+
 @app.command("status")
-def print_status(path: RunOrSweepPath, as_json: JsonFlag = False) -> None:
+def print_status(
+    path: Annotated[
+        str,
+        typer.Argument(metavar="PATH", help="The directory of a run or a sweep, or a store's URL."),
+    ],
+    as_json: JsonFlag = False,
+    instance_credentials: InstanceCredentialsFlag = False,
+) -> None:
     """Show the state of a run or sweep, live or not."""
     from orbitsplit.experiment.sweep.status import read_status
 
-    status = read_status(path)
+    status = read_status(path, instance_credentials=instance_credentials)
     print(_format_json(status) if as_json else format_status(status))
 
 

@@ -5,6 +5,13 @@ from typing import Annotated
 
 import typer
 
+from orbitsplit.records.locations import require_local_output
+
+
+def refuse_url(path: Path | None) -> Path | None:
+    """The callback of every `--output`."""
+    return require_local_output(path)
+
 
 def _prepare_heap(cluster: str | None) -> str | None:
     """Each arena would keep its peak of the messages that a cluster's launcher receives in threads."""
@@ -21,7 +28,8 @@ RunOrSweepPath = Annotated[
     Path, typer.Argument(metavar="RUN_OR_SWEEP", help="The directory of a run or a sweep.")
 ]
 OutputDirectory = Annotated[
-    Path, typer.Option("--output", metavar="DIRECTORY", help="Never overwritten.")
+    Path,
+    typer.Option("--output", metavar="DIRECTORY", callback=refuse_url, help="Never overwritten."),
 ]
 Overrides = Annotated[
     list[str] | None,
@@ -33,6 +41,16 @@ ProcessLimit = Annotated[
 ]
 Cluster = Annotated[
     str | None, typer.Option(metavar="ADDRESS", callback=_prepare_heap, help="A Dask scheduler.")
+]
+Host = Annotated[
+    str | None,
+    typer.Option(metavar="ADDRESS", help="Where the sweep's other workers reach this machine."),
+]
+InstanceCredentialsFlag = Annotated[
+    bool,
+    typer.Option(
+        "--instance-credentials", help="Ask this machine's metadata service for the bucket's keys."
+    ),
 ]
 VerifyFlag = Annotated[bool, typer.Option(help="Check every promise when a job ends.")]
 ReportFlag = Annotated[bool, typer.Option(help="Write report.html at the end.")]

@@ -25,13 +25,15 @@ COLUMN_TITLES = ("job", "simulated", "version", "recall", "aggregator", "waiting
 
 
 @contextlib.contextmanager
-def show_progress(interruption_hint: str) -> Iterator[ProgressCallback]:
+def show_progress(
+    interruption_hint: str, first_activity: str = "loading the data, and checking the model"
+) -> Iterator[ProgressCallback]:
     """Yield a callback that writes progress to standard error."""
     console = Console(stderr=True, markup=False, emoji=False, highlight=False)
     live = None
     if console.is_terminal and not console.is_dumb_terminal:
         live = Live(Text("Starting"), console=console, auto_refresh=False, transient=True)
-    progress = _Progress(console, live)
+    progress = _Progress(console, live, first_activity)
     try:
         with (
             live or contextlib.nullcontext(),
@@ -99,7 +101,8 @@ def _repeat_call(function: Callable[[], None], first_delay_s: float) -> Iterator
 
 
 class _Progress:
-    def __init__(self, console: Console, live: Live | None) -> None:
+    def __init__(self, console: Console, live: Live | None, first_activity: str) -> None:
+        self._first_activity = first_activity
         self._console = console
         self._live = live
         self._start_time_s = time.monotonic()
@@ -113,13 +116,13 @@ class _Progress:
         """Until a job has a status, the launcher may be waiting for a slow factory."""
         if not self._has_started:
             elapsed_s = time.monotonic() - self._start_time_s
-            line = f"Starting: loading the data, and checking the model ({elapsed_s:.0f} s)"
+            line = f"Starting: {self._first_activity} ({elapsed_s:.0f} s)"
             self._live.update(Text(line), refresh=True) if self._live else self._print_line(line)
 
     def update(self, jobs: Sequence[ScheduledJob]) -> None:
         self._print_events(jobs)
         now_s = time.monotonic()
-        running_jobs = [job for job in jobs if job.state == "running"]
+        running_jobs = [job for job in jobs if job.state == "running" or job.reported_status]
         # A single job's last versions, or all of them, can fall between two refreshes.
         is_last_line = self._was_running and not (running_jobs or self._live) and len(jobs) == 1
         self._was_running = bool(running_jobs)
@@ -129,7 +132,9 @@ class _Progress:
         shown_jobs = jobs if is_last_line else running_jobs
         if self._has_started and not self._live and len(jobs) > 1:
             shown_jobs = [job for job in shown_jobs if self._is_line_due(job.name, now_s)]
-        statuses = {job.name: Run(job.directory).status or {} for job in shown_jobs}
+        statuses = {
+            job.name: job.reported_status or Run(job.directory).status or {} for job in shown_jobs
+        }
         self._has_started |= bool(self._live) or any(statuses.values()) or bool(self._ended_names)
         if self._live is not None:
             self._live.update(self._render_table(jobs, statuses, now_s), refresh=True)

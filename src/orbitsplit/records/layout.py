@@ -98,9 +98,6 @@ INTERRUPTED_DISK_DIRECTORY = "interrupted-disks"  # that a resume took from the 
 LOCK_FILE = ".orbitsplit-lock"
 RUN_ID_FILE = ".orbitsplit-id"
 LEASE_DIRECTORY = ".orbitsplit-leases"  # what the commands of `sweep --join` share
-# It has a directory for each job, and in that one for each lease.
-EPOCH_DIRECTORY = f"{LEASE_DIRECTORY}/jobs"
-EPOCH_CHECKPOINT_NAME = "checkpoint"
 CACHE_DIRECTORY = ".orbitsplit-cache"
 # For `watch`, in the cache or a joined command's directory: by job, the latest metrics and settings.
 PROGRESS_DIRECTORY = "progress"
@@ -126,11 +123,6 @@ def find_last_checkpoint(directory: Path) -> str:
     except FileNotFoundError:  # A running job has just deleted the directory.
         return ""
     return max(names, default="")
-
-
-def list_published_checkpoints(sweep_directory: Path) -> list[Path]:
-    """Return those of `sweep --join`, by job and then by lease."""
-    return sorted(sweep_directory.glob(f"{EPOCH_DIRECTORY}/*/*/{EPOCH_CHECKPOINT_NAME}"))
 
 
 def list_core_directories(root: Path) -> list[Path]:

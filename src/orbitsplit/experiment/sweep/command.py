@@ -2,8 +2,10 @@
 
 import contextlib
 import dataclasses
+import os
 from collections.abc import Callable
 from functools import partial
+from pathlib import Path
 
 import msgspec
 
@@ -17,15 +19,16 @@ from orbitsplit.experiment.job.output_directory import (
     resolve_output_path,
     write_json,
 )
+from orbitsplit.experiment.store import open_store
 from orbitsplit.experiment.sweep.job_reuse import (
     copy_job,
     find_duplicates,
     locate_stored_jobs,
     rename_misnamed_jobs,
 )
-from orbitsplit.experiment.sweep.joining.replacement import finish_replacements
 from orbitsplit.experiment.sweep.launcher import PathLike, check_process_limit, enter_executor
 from orbitsplit.experiment.sweep.platform_choice import PlatformChoice
+from orbitsplit.experiment.sweep.replacement import finish_replacements
 from orbitsplit.experiment.sweep.result_table import ResultTable
 from orbitsplit.experiment.sweep.scheduled_job import ProgressCallback
 from orbitsplit.experiment.sweep.scheduler import Scheduler, fit_process_limit
@@ -43,8 +46,9 @@ from orbitsplit.records.layout import (
     LEASE_DIRECTORY,
     RESULTS_FILE,
     SWEEP_FILE,
-    list_published_checkpoints,
 )
+from orbitsplit.records.locations import require_local_output
+from orbitsplit.records.machine import Platform
 from orbitsplit.scenario import Overrides, Sweep
 from orbitsplit.scenario.files import accept_absent_code
 from orbitsplit.system_limits import MAX_PROCESS_COUNT
@@ -62,6 +66,8 @@ def run_sweep(
     cluster: str | None = None,
     join: bool = False,
     host: str | None = None,
+    store: PathLike | None = None,
+    instance_credentials: bool = False,
     progress_callback: ProgressCallback | None = None,
 ) -> SweepResult:
     """Run the jobs that `output_directory` does not yet hold. A failed or infeasible job stops no other.
@@ -73,15 +79,20 @@ def run_sweep(
     to raise a limit or target of `[stop]`, which extends that job. With `use_snapshot`, all jobs run
     the factories' files that the sweep has stored, even if the study's differ. With `join`, any
     number of equal calls, on any machines, share the jobs of `output_directory`. One that has no
-    job computes rounds for the others, which reach it at the address `host`.
+    job computes rounds for the others, which reach it at the address `host`. With `store`, a URL,
+    the call submits the jobs for `run_worker`, and installs their results.
     """
     check_process_limit(process_limit)
-    directory = resolve_output_path(output_directory)
+    directory = resolve_output_path(require_local_output(output_directory))
     if host is not None and not join:
         raise InputError(f"--host {host} needs --join")
+    if instance_credentials and store is None:
+        raise InputError("--instance-credentials needs --store")
+    modes = {"--cluster": cluster is not None, "--join": join, "--store": store is not None}
+    if len(options := [option for option, is_given in modes.items() if is_given]) > 1:
+        raise InputError(f"{options[0]} cannot be combined with {options[1]}")
+    is_local = cluster is None and store is None
     if join:
-        if cluster is not None:
-            raise InputError(f"--cluster {cluster} cannot be combined with --join")
         from orbitsplit.experiment.sweep.joining.command import JoinedCommand
 
         return JoinedCommand(
@@ -108,20 +119,29 @@ def run_sweep(
         cache_directory = output.cache_directory
         finish_replacements(directory)
         create_scheduler: Callable[..., Scheduler] = Scheduler
+        checkpoints: dict[str, Path] = {}
         if (directory / LEASE_DIRECTORY).exists():
             from orbitsplit.experiment.sweep.joining import exclusive_use  # It imports NumPy.
 
-            journal = stack.enter_context(exclusive_use.exclude_joined_commands(directory, True))
-            create_scheduler = partial(exclusive_use.AdoptingScheduler, journal=journal)
-        has_checkpoints = bool(list_published_checkpoints(directory))
-        store = SnapshotStore(record.list_stored_directories(directory) if use_snapshot else None)
-        stack.callback(store.close)
+            shared = stack.enter_context(exclusive_use.exclude_joined_commands(directory, True))
+            create_scheduler = partial(exclusive_use.AdoptingScheduler, shared=shared)
+            checkpoints = shared.unpack_checkpoint_inputs(cache_directory / "checkpoints")
+        stored_directories = record.list_stored_directories(directory, checkpoints)
+        snapshots = SnapshotStore(stored_directories if use_snapshot else None)
+        stack.callback(snapshots.close)
+        if store is not None:
+            from orbitsplit.experiment.sweep.submission.submitter import Submitter
+
+            opened_store = open_store(os.fspath(store), instance_credentials)
+            create_scheduler = partial(
+                Submitter, store=opened_store, snapshots=snapshots, stack=stack
+            )
         for job in jobs:
-            job.attach_snapshot(store.create_job_snapshot(job.scenario))
+            job.attach_snapshot(snapshots.create_job_snapshot(job.scenario))
         requested_names = [job.name for job in jobs]
-        locate_stored_jobs(jobs, directory)
+        locate_stored_jobs(jobs, directory, checkpoints)
         originals = find_duplicates(jobs)
-        process_count = MAX_PROCESS_COUNT if cluster else measure_machine().process_count
+        process_count = measure_machine().process_count if is_local else MAX_PROCESS_COUNT
         scheduler = create_scheduler(
             executor,
             [job for job in jobs if job.name not in originals],
@@ -135,10 +155,10 @@ def run_sweep(
             has_room_for_pool=process_count >= MIN_STANDING_HOST_COUNT,
         )
         require_recorded_jobs(directory, jobs)
-        platform_choice = PlatformChoice(jobs, record.platform, has_checkpoints)
+        platform_choice = PlatformChoice(jobs, record.platform, bool(checkpoints))
         pending_jobs = [job for job in jobs if job.state == "pending"]
         checks = SweepChecks(
-            executor, scheduler.create_scenario_task, pending_jobs, not cluster, directory
+            executor, scheduler.create_scenario_task, pending_jobs, is_local, directory
         )
         checks.check_first_jobs()
         require_feasible_job(scheduler.jobs)
@@ -164,13 +184,31 @@ def run_sweep(
                 verify=verify,
                 report=report,
                 cluster=cluster,
+                store=store,
+                instance_credentials=instance_credentials,
                 progress_callback=progress_callback,
             )
-        if (platform := platform_choice.select_platform(scheduler)) != record.platform:
-            record.platform = platform
-            write_json(directory / SWEEP_FILE, msgspec.to_builtins(record))
-        scheduler.run_jobs(directory if report and not originals else None, checks)
-        if duplicates := [job for job in jobs if job.name in originals]:
+
+        def record_platform(platform: Platform | None) -> None:
+            if platform != record.platform:
+                record.platform = platform
+                write_json(directory / SWEEP_FILE, msgspec.to_builtins(record))
+
+        stack.enter_context(table.record_interruption())
+        figure_directory = directory if report and not originals else None
+        if store is None:
+            record_platform(platform_choice.select_platform(scheduler))
+            scheduler.run_jobs(figure_directory, checks)
+        else:
+            assert isinstance(scheduler, Submitter)
+            scheduler.pinned_platform = platform_choice.get_pinned_platform()
+            scheduler.run_jobs(figure_directory)  # The workers check the remaining jobs.
+            record_platform(record.platform or scheduler.log.state.platform)
+            for job in (job for job in jobs if job.name in originals):
+                if (original := originals[job.name]).get_status() == "failed":
+                    job.state, job.summary = "ended", original.summary  # No worker would retry it.
+            table.update(jobs)
+        if duplicates := [job for job in jobs if job.name in originals and job.state != "ended"]:
             executor.wait_for_repairs()
             for job in duplicates:
                 copy_job(originals[job.name], job, cache_directory)

@@ -7,6 +7,7 @@ import socket
 import time
 from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
@@ -25,6 +26,7 @@ class Activity(msgspec.Struct):
     job_machines: dict[str, list[str]] = {}
     lost_workers: list[str] = []
     waiting_for: str | None = None
+    job_statuses: dict[str, dict[str, Any]] = {}  # of the jobs that a store's workers hold
 
 
 class Heartbeat(msgspec.Struct):

@@ -1,7 +1,9 @@
 """Identifies a sweep's jobs by their resolved settings, so that none is trained twice."""
 
 import contextlib
+import hashlib
 import itertools
+import json
 import shutil
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
@@ -16,7 +18,7 @@ from orbitsplit.experiment.job.inputs import (
 from orbitsplit.experiment.job.migration.settings import read_recorded_inputs
 from orbitsplit.experiment.sweep.scheduled_job import ScheduledJob
 from orbitsplit.records.files import sync_directory, sync_tree
-from orbitsplit.records.layout import INPUTS_FILE, JOB_DIRECTORY, list_published_checkpoints
+from orbitsplit.records.layout import JOB_DIRECTORY
 from orbitsplit.records.ownership import list_entries
 from orbitsplit.records.permissions import copy_file
 from orbitsplit.records.run import list_job_directories
@@ -27,17 +29,20 @@ Inputs = Mapping[str, str]
 _FREE_PREFIXES = ("runtime.", *LIMIT_KEYS)  # With other values of these, a job may still continue.
 
 
-def locate_stored_jobs(jobs: Sequence[ScheduledJob], sweep_directory: Path) -> None:
+def locate_stored_jobs(
+    jobs: Sequence[ScheduledJob], sweep_directory: Path, checkpoints: Mapping[str, Path] = {}
+) -> None:
     """Give each job the name and directory of a stored job with its settings, if there is one.
 
     The limits of `[stop]` may differ, since a job can be extended. Any other job keeps its name,
     with a number if that name's directory holds another job's results. It writes nothing.
+    `checkpoints` has, by name, the inputs of the jobs that `--join` has left incomplete.
     """
     has_jobs = (sweep_directory / JOB_DIRECTORY).is_dir()
     directories = (
         {path.name: path for path in list_job_directories(sweep_directory)} if has_jobs else {}
     )
-    for name, directory in _find_published_checkpoints(sweep_directory).items():
+    for name, directory in checkpoints.items():
         directories.setdefault(name, directory)
     stored_inputs = {}
     for name, directory in directories.items():
@@ -78,6 +83,16 @@ def rename_misnamed_jobs(
     return used_names != {job.name for job in jobs}
 
 
+def compute_job_digest(inputs: Inputs) -> str:
+    """Return a SHA-256 of what a job cannot change between two attempts."""
+    items = sorted(_identify_job(inputs, ("runtime.", "stop.")))
+    return hashlib.sha256(json.dumps(items).encode()).hexdigest()
+
+
+def omit_runtime(inputs: Inputs) -> dict[str, str]:
+    return {key: value for key, value in inputs.items() if not key.startswith("runtime.")}
+
+
 def find_duplicates(jobs: Sequence[ScheduledJob]) -> dict[str, ScheduledJob]:
     """Return, by the name of each new job that needs no training, the job that it will copy."""
     originals: dict[tuple[Identity, str], ScheduledJob] = {}
@@ -106,14 +121,6 @@ def copy_job(original: ScheduledJob, duplicate: ScheduledJob, staging_directory:
     except OSError as error:
         raise JobError(f"cannot copy job {original.name} to {duplicate.name}: {error}") from error
     sync_directory(duplicate.directory.parent)
-
-
-def _find_published_checkpoints(sweep_directory: Path) -> dict[str, Path]:
-    """Return the latest by job name. With `--join`, an incomplete job has no other directory."""
-    with contextlib.suppress(FileNotFoundError):  # Another command has just begun, and deleted one.
-        paths = list_published_checkpoints(sweep_directory)
-        return {path.parents[1].name: path for path in paths if (path / INPUTS_FILE).exists()}
-    return {}
 
 
 def _match_jobs(requested: Mapping[str, Inputs], stored: Mapping[str, Inputs]) -> dict[str, str]:

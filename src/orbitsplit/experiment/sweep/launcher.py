@@ -34,16 +34,17 @@ from orbitsplit.experiment.job.output_directory import (
     share_job_files,
     write_scenario,
 )
-from orbitsplit.experiment.sweep.joining.replacement import finish_replacements
 from orbitsplit.experiment.sweep.platform_choice import PlatformChoice
 from orbitsplit.experiment.sweep.repetition import (
     find_repeated_run,
     has_run_factories,
     require_repeated_inputs,
 )
+from orbitsplit.experiment.sweep.replacement import finish_replacements
 from orbitsplit.experiment.sweep.scheduled_job import ProgressCallback, ScheduledJob
 from orbitsplit.experiment.sweep.scheduler import Scheduler
 from orbitsplit.records.layout import LEASE_DIRECTORY, PLAN_FILE, RUN_FILE
+from orbitsplit.records.locations import require_local_output
 from orbitsplit.records.run import Run, convert_version
 from orbitsplit.scenario import Overrides, Scenario
 from orbitsplit.scenario.exclusions import restore_ignored_keys
@@ -95,7 +96,7 @@ def run_job(
     `output_directory` has content and `resume` is false, or if the resumed run's inputs differ.
     """
     path = None if isinstance(scenario, Scenario) else Path(scenario)
-    directory = resolve_output_path(output_directory)
+    directory = resolve_output_path(require_local_output(output_directory))
     stored_inputs: dict[str, str] = {}
     if resume or fork:
         with contextlib.suppress(InputError):  # The decision to continue reports it.

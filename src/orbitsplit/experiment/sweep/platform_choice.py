@@ -56,6 +56,10 @@ class PlatformChoice:
             job.expected_platform = platform
         return platform
 
+    def get_pinned_platform(self) -> Platform | None:
+        """Return what the records and the settings require of any machine."""
+        return self._recorded or (Platform(self._fixed_name) if self._fixed_name else None)
+
     def _assign_instruction_sets(self) -> None:
         """A job that a narrower machine has computed keeps that set, which its checkpoints need."""
         for job in self._jobs:

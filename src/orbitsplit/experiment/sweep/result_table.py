@@ -1,10 +1,13 @@
 """A sweep's `results.csv`: a row per job. docs/reference/reports.md defines its columns."""
 
+import contextlib
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
+from orbitsplit.errors import InputError
+from orbitsplit.experiment.job.output_directory import is_replaced
 from orbitsplit.experiment.job.training_period import correct_summary
 from orbitsplit.experiment.sweep.central_reference import (
     CentralReference,
@@ -40,14 +43,29 @@ class ResultTable:
         if self._progress_callback is not None:
             self._progress_callback(self._jobs)
 
+    @contextlib.contextmanager
+    def record_interruption(self) -> Iterator[None]:
+        """If the body raises, write the table once more, with no job `running`."""
+        try:
+            yield
+        except BaseException:
+            if self._states and not is_replaced(self._path.parent):
+                with contextlib.suppress(OSError, InputError):
+                    write_table(self._path, format_rows(self._jobs, is_interrupted=True))
+            raise
 
-def format_rows(jobs: Sequence[ScheduledJob]) -> list[dict[str, Any]]:
+
+def format_rows(jobs: Sequence[ScheduledJob], is_interrupted: bool = False) -> list[dict[str, Any]]:
     pairs = [(job, add_class_recalls(job.summary or {}, job.directory)) for job in jobs]
     reference = CentralReference((job.inputs, summary) for job, summary in pairs)
-    return [
+    rows = [
         format_row(job) | _format_species(summary, reference.get_recalls(job.inputs))
         for job, summary in pairs
     ]
+    for row in rows:
+        if is_interrupted and row["status"] == "running":
+            row["status"] = "interrupted"
+    return rows
 
 
 def format_row(job: ScheduledJob) -> dict[str, Any]:
@@ -56,6 +74,8 @@ def format_row(job: ScheduledJob) -> dict[str, Any]:
     for key, value in correct_summary(job.summary or {}, job.directory).items():
         if not isinstance(value, list | dict):
             row.setdefault(key, value)
+    for name, values in (job.summary or {}).get("sensor_types", {}).items():
+        row |= {f"sensor_types.{name}.{key}": value for key, value in values.items()}
     if job.verdict is not None:
         row |= {"verified": job.verdict.passed, **job.verdict.quantities}
     return row

@@ -37,9 +37,10 @@ class ScheduledJob:
     disk_size: DiskSize = field(default_factory=DiskSize)
     is_checked: bool = True  # A sweep's job waits for the check that finds its `size`.
     refusal: str = ""  # From that check. The job then fails with this reason, without a process.
-    # With `--join`, a job is `leased` while another command has it, or this one publishes it.
+    # A job is `leased` while another worker has it, and until its result is installed.
     state: Literal["pending", "running", "leased", "verifying", "ended"] = "pending"
     summary: dict[str, Any] | None = None
+    reported_status: dict[str, Any] | None = None  # from the heartbeat of that worker
     verdict: "Verdict | None" = None
     stored: StoredJob = field(default_factory=StoredJob)  # Before the current attempt.
     continuation: Continuation = field(default_factory=lambda: Continuation("start"))

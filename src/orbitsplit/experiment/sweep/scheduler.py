@@ -106,6 +106,8 @@ class Scheduler:
     _active: dict[Task, ScheduledJob] = field(default_factory=dict)
     _locks: dict[str, contextlib.ExitStack] = field(default_factory=dict)
     _input_monitors: dict[str, InputMonitor] = field(default_factory=dict)
+    _key_indices: dict[str, int] = field(default_factory=dict)  # by `hosts_key`, as they appear
+    _hosts_indices: dict[str, int] = field(default_factory=dict)  # those of the checked jobs
     _verification_counts: dict[str, int] = field(default_factory=dict)
     _has_current_figures: bool = False
     _has_large_model: bool = False  # in any job that was checked before the first one started
@@ -116,11 +118,12 @@ class Scheduler:
 
         It writes nothing, except to complete the installation of a worker's result.
         """
-        self._order = JobOrder({job.name: job.settings for job in self.jobs})
+        self._order = JobOrder({})
+        self._open_jobs = list(self.jobs)  # It loses those that have ended.
         for job in self.jobs:
             if self.is_sweep and is_locked(job.directory):
                 raise InputError(f"{job.directory} is in use by another launcher")
-            self._input_monitors[job.name] = InputMonitor(job, self.is_sweep)
+            self._add_job(job)
             self._open_job(job)
 
     def inspect_jobs(self) -> None:
@@ -153,21 +156,6 @@ class Scheduler:
         remaining `checks` run beside the jobs, and raise JobError if those cannot fit the disk.
         """
         self._has_large_model = any(job.size and job.size.shares_blobs for job in self.jobs)
-        key_indices: dict[str, int] = {}  # by `hosts_key`, in order of appearance
-        hosts_indices: dict[str, int] = {}  # by job
-
-        def rank_job(job: ScheduledJob) -> tuple[object, ...]:
-            """Jobs that share hosts follow each other. A restarted one precedes the others.
-
-            Preempted jobs come last and take turns, because any of them may block.
-            """
-            turn = job.attempt_count + 1 if job.was_preempted else 0
-            if job.name not in hosts_indices:
-                key = self._get_hosts_key(job)
-                hosts_indices[job.name] = key_indices.setdefault(key, len(key_indices))
-            rank = self._order.get_rank(job.name)
-            return turn, hosts_indices[job.name], not job.restart_reasons, rank
-
         for job in self.jobs:
             if job.state != "pending":
                 self._accept_complete_job(job)
@@ -178,12 +166,7 @@ class Scheduler:
                 if checks:
                     checks.start_tasks()
                 self._update_jobs()
-                waiting_jobs = [
-                    job
-                    for job in self.jobs
-                    if job.is_checked and job.state in ("pending", "verifying")
-                ]
-                self._start_tasks(sorted(waiting_jobs, key=rank_job), checks)
+                self._start_tasks(sorted(self._list_waiting_jobs(), key=self.get_rank), checks)
                 if sweep_directory and self._start_figures(sweep_directory):
                     sweep_directory = None
                 if not self.has_cluster:  # Its executor writes one, also while it waits.
@@ -232,15 +215,17 @@ class Scheduler:
             ]
             raise JobError("\n".join([f"{prefix}{error}", *failures])) from error
 
-    def adopt_checkpoint(self, job: ScheduledJob, source_directory: Path) -> None:
-        """Have `job` continue from a checkpoint that a command of `--join` has published."""
-        from orbitsplit.experiment.sweep.joining.checkpoints import (
-            copy_checkpoint,  # It imports NumPy.
-        )
+    def get_rank(self, job: ScheduledJob) -> tuple[int, int, bool, tuple[float, int]]:
+        """Jobs that share hosts follow each other. A restarted one precedes the others.
 
-        apply_continuation(job.continuation, job.directory, job.scenario, job.inputs)
-        copy_checkpoint(source_directory, job.directory)
-        self._load_job(job)
+        Preempted jobs come last and take turns, because any of them may block.
+        """
+        turn = job.attempt_count + 1 if job.was_preempted else 0
+        if job.is_checked and job.name not in self._hosts_indices:
+            key, indices = self._get_hosts_key(job), self._key_indices
+            self._hosts_indices[job.name] = indices.setdefault(key, len(indices))
+        hosts_index = self._hosts_indices.get(job.name, 0)
+        return turn, hosts_index, not job.restart_reasons, self._order.get_rank(job.name)
 
     def create_scenario_task(self, kind: TaskKind, job: ScheduledJob) -> Task:
         """Return a task that reads only the job's scenario, from a new directory in the cache."""
@@ -248,7 +233,7 @@ class Scheduler:
 
     def create_task(self, kind: TaskKind, directory: Path, job: ScheduledJob) -> Task:
         is_job = kind == "job"
-        pending_count = sum(other.state == "pending" for other in self.jobs) if is_job else 0
+        pending_count = self._count_pending_jobs() if is_job else 0
         hosts_key = self._get_hosts_key(job) if is_job and self.is_sweep else ""
         size = job.size if kind in ("job", "verify") else None
         size = predict_job_size(job.scenario) if kind == "check" else size
@@ -286,6 +271,10 @@ class Scheduler:
         for name in self._locks:
             require_own_directory(self.cache_directory.parent / JOB_DIRECTORY / name)
 
+    def _add_job(self, job: ScheduledJob) -> None:
+        self._order.add_job(job.name, job.settings)
+        self._input_monitors[job.name] = InputMonitor(job, self.is_sweep)
+
     def _open_job(self, job: ScheduledJob) -> None:
         finish_installation(job.directory)
         self._load_job(job)
@@ -309,8 +298,17 @@ class Scheduler:
     def _wait_for_results(self) -> list[TaskResult]:
         return self.executor.wait_for_results(POLL_INTERVAL_S)
 
-    def _is_available(self, job: ScheduledJob) -> bool:
-        return True
+    def _list_waiting_jobs(self) -> list[ScheduledJob]:
+        """Return the jobs that may get a task, if they are pending or need a verdict."""
+        self._open_jobs = [job for job in self._open_jobs if job.state != "ended"]
+        return [job for job in self._open_jobs if job.is_checked]
+
+    def _count_pending_jobs(self) -> int:
+        return sum(job.state == "pending" for job in self._open_jobs)
+
+    def _start_task(self, job: ScheduledJob, task: Task) -> None:
+        self._active[task] = job
+        self.executor.start_task(task)
 
     def _is_finished(self) -> bool:
         return not self._active
@@ -399,7 +397,7 @@ class Scheduler:
         for kind, state in (("verify", "verifying"), ("job", "pending")):
             active_names = {job.name for task, job in self._active.items() if task.kind == kind}
             for job in jobs:
-                if job.state != state or job.name in active_names or not self._is_available(job):
+                if job.state != state or job.name in active_names:
                     continue
                 if kind == "job" and checks and not checks.has_disk_space(job):
                     break
@@ -419,8 +417,7 @@ class Scheduler:
                     if reason:
                         self._end_job(job, create_failure_summary(reason))
                         continue
-                self._active[task] = job
-                self.executor.start_task(task)
+                self._start_task(job, task)
                 if self.report and task.pending_count == 1:
                     self.executor.prepare_report()
                 if self.verify and task.pending_count == 1:  # `_read_verdict` then need not wait.
@@ -428,7 +425,7 @@ class Scheduler:
 
     def _start_figures(self, sweep_directory: Path) -> bool:
         """Start the task and return True if only verifications are left, and it fits beside them."""
-        if {job.state for job in self.jobs} - {"ended"} != {"verifying"}:
+        if {job.state for job in self._open_jobs} - {"ended"} != {"verifying"}:
             return False
         task = self.create_task("figures", sweep_directory, self.jobs[0])
         if not self.executor.has_capacity(task):
@@ -512,15 +509,18 @@ class Scheduler:
     def _end_job(
         self, job: ScheduledJob, summary: dict[str, Any], has_current_verdict: bool = False
     ) -> None:
-        if not job.scenario.data.factory:  # It can take its clips from any file.
-            source = Path(job.scenario.data.path or job.directory / RUN_FILE)
-            source = source / "test_images.npy" if os.path.isdir(source) else source
-            share_file(job.directory / PROBE_CLIPS_FILE, job.directory / RUN_FILE, source)
+        self._share_probe_clips(job, job.directory)
         if summary != Run(job.directory).summary:
             write_json(job.directory / SUMMARY_FILE, summary)
             has_current_verdict = False
         self._unlock_job(job)
         self._accept_summary(job, summary, has_current_verdict)
+
+    def _share_probe_clips(self, job: ScheduledJob, directory: Path) -> None:
+        if not job.scenario.data.factory:  # It can take its clips from any file.
+            source = Path(job.scenario.data.path or directory / RUN_FILE)
+            source = source / "test_images.npy" if os.path.isdir(source) else source
+            share_file(directory / PROBE_CLIPS_FILE, directory / RUN_FILE, source)
 
     def _accept_summary(
         self, job: ScheduledJob, summary: dict[str, Any], has_current_verdict: bool = False

@@ -17,6 +17,8 @@ from orbitsplit.experiment.job.continuation.decision import (
 from orbitsplit.experiment.job.continuation.stored_job import read_stored_job
 from orbitsplit.experiment.job.inputs import format_differences
 from orbitsplit.experiment.job.output_directory import is_locked, read_json
+from orbitsplit.experiment.store import open_store
+from orbitsplit.experiment.store.interface import MARKER_KEY
 from orbitsplit.experiment.sweep.heartbeat import (
     Heartbeat,
     find_job_heartbeat,
@@ -42,9 +44,22 @@ EMPTY_STATUS: dict[str, Any] = {
 }
 
 
-def read_status(path: str | os.PathLike[str]) -> dict[str, Any]:
-    """Return what `orbitsplit status --json` prints. A sweep's status has one entry per job."""
+def read_status(
+    path: str | os.PathLike[str], *, instance_credentials: bool = False
+) -> dict[str, Any]:
+    """Return what `orbitsplit status --json` prints. A sweep's status has one entry per job.
+
+    `path` is the directory of a run or a sweep, or the URL of a store.
+    """
     directory = Path(path)
+    if "://" in os.fspath(path) or os.path.isfile(directory / MARKER_KEY):
+        from orbitsplit.experiment.sweep.submission.status import (
+            read_store_status,  # It imports NumPy.
+        )
+
+        return _fill_job_statuses(
+            read_store_status(open_store(os.fspath(path), instance_credentials))
+        )
     check_directory_format(directory)
     if (directory / LEASE_DIRECTORY).is_dir() and (status := _read_joined_sweep_status(directory)):
         return status
@@ -125,19 +140,16 @@ def _read_run_status(directory: Path) -> dict[str, Any]:
 def _read_joined_sweep_status(directory: Path) -> dict[str, Any] | None:
     from orbitsplit.experiment.sweep.joining.status import read_joined_status  # It imports NumPy.
 
-    if (joined := read_joined_status(directory)) is None:
-        return None
-    jobs = {}
-    for name, entry in read_json(joined.get_record_path(), dict[str, Any])["jobs"].items():
-        status, path = joined.describe_job(name), directory / JOB_DIRECTORY / name
-        if status is None and not is_job_pending(path, entry["inputs"]):
-            status = _read_run_status(path)
-            status = status if status["state"] in COMPLETE_STATUSES else None
-        jobs[name] = EMPTY_STATUS | (status or joined.describe_wait(name))
-    state = "running" if joined.is_live() else "interrupted"
-    if not joined.is_live() and joined.is_reported() and not _has_open_job(jobs):
-        state = "finished"
-    return {"state": state, "jobs": jobs, "commands": joined.describe_commands()}
+    def read_complete_job(path: Path, inputs: Mapping[str, str]) -> dict[str, Any] | None:
+        status = None if is_job_pending(path, inputs) else _read_run_status(path)
+        return status if status and status["state"] in COMPLETE_STATUSES else None
+
+    status = read_joined_status(directory, read_complete_job)
+    return status and _fill_job_statuses(status)
+
+
+def _fill_job_statuses(status: dict[str, Any]) -> dict[str, Any]:
+    return status | {"jobs": {name: EMPTY_STATUS | job for name, job in status["jobs"].items()}}
 
 
 def _has_open_job(jobs: Mapping[str, dict[str, Any]]) -> bool:
@@ -145,7 +157,7 @@ def _has_open_job(jobs: Mapping[str, dict[str, Any]]) -> bool:
 
 
 def _read_sweep_status(directory: Path) -> dict[str, Any]:
-    is_live = is_locked(directory) or read_heartbeat(directory) is not None
+    is_live = bool(heartbeat := read_heartbeat(directory)) or is_locked(directory)
     jobs = {
         name: EMPTY_STATUS | {"state": "pending"}
         if is_job_pending(directory / JOB_DIRECTORY / name, entry["inputs"])
@@ -157,6 +169,8 @@ def _read_sweep_status(directory: Path) -> dict[str, Any]:
         for job in jobs.values():
             if job["state"] == "interrupted":  # This launcher will continue it.
                 job |= {"state": "pending", "waiting_for": None}
+        for name, status in heartbeat.activity.job_statuses.items() if heartbeat else ():
+            jobs[name] = EMPTY_STATUS | status
     elif _has_open_job(jobs):
         state = "interrupted"
     else:

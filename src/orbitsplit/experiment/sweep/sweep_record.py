@@ -22,7 +22,7 @@ from orbitsplit.experiment.sweep.result_table import format_rows
 from orbitsplit.experiment.sweep.scheduled_job import ScheduledJob
 from orbitsplit.records.earlier_settings import Settings, list_earlier_defaults
 from orbitsplit.records.files import FORMAT_VERSION
-from orbitsplit.records.layout import JOB_DIRECTORY, SWEEP_FILE, list_published_checkpoints
+from orbitsplit.records.layout import JOB_DIRECTORY, SWEEP_FILE
 from orbitsplit.records.machine import Platform
 from orbitsplit.records.run import check_format_version
 from orbitsplit.scenario import Overrides, Scenario, Sweep
@@ -48,12 +48,12 @@ class SweepRecord(msgspec.Struct):
     format_version: int = 1  # of the release that started the sweep, whose defaults it keeps
     platform: Platform | None = None  # A job that is computed on another one says so.
 
-    def list_stored_directories(self, directory: Path) -> list[Path]:
+    def list_stored_directories(
+        self, directory: Path, checkpoints: Mapping[str, Path] = {}
+    ) -> list[Path]:
         """Return those that may have a job's snapshot. That of a job's own directory prevails."""
-        checkpoints = list_published_checkpoints(directory)
-        paths = (path for path in checkpoints if path.parents[1].name in self.jobs)
         return [
-            *sorted(paths, key=lambda path: path.parent.name),
+            *(checkpoints[name] for name in self.jobs if name in checkpoints),
             *(directory / JOB_DIRECTORY / name for name in self.jobs),
         ]
 

@@ -5,10 +5,10 @@ import time
 from collections.abc import Sequence
 
 from orbitsplit.experiment.sweep.cluster.matching import WorkerMatcher
-from orbitsplit.experiment.sweep.cluster.rebalancing import MovePlanner
 from orbitsplit.experiment.sweep.cluster.remote_job import RemoteJob
 from orbitsplit.experiment.sweep.cluster.workers import WorkerTable
 from orbitsplit.experiment.sweep.pooling.job_progress import JobProgress
+from orbitsplit.experiment.sweep.pooling.rebalancing import MovePlanner
 
 
 class JobMover:

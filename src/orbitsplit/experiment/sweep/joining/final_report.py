@@ -4,62 +4,55 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from orbitsplit.errors import JobError
-from orbitsplit.experiment.sweep.joining.journal import (
-    REPORT_LEASE,
-    Journal,
-    Published,
-    Released,
-    SweepState,
-)
-from orbitsplit.experiment.sweep.joining.membership import Membership
+from orbitsplit.experiment.sweep.joining.shared_directory import SharedDirectory
+from orbitsplit.experiment.sweep.log.entries import REPORT_LEASE, Claimed, Published, Released
+from orbitsplit.experiment.sweep.log.state import SweepState
 from orbitsplit.records.layout import FIGURE_DIRECTORY, REPORT_FILE, RESULTS_FILE
 from orbitsplit.records.permissions import create_shared_directory
 
 
 def has_final_report(state: SweepState, needs_page: bool) -> bool:
-    result = state.results[REPORT_LEASE] if REPORT_LEASE in state.ended_names else None
+    result = state.get_result(REPORT_LEASE)
     return result is not None and (result.has_report or not needs_page)
 
 
 def publish_final_report(
-    membership: Membership, table: bytes, write_page: Callable[[Path], object] | None
+    shared: SharedDirectory, table: bytes, write_page: Callable[[Path], object] | None
 ) -> None:
-    """`table` is as of the journal's last entry. If a job is claimed meanwhile, the lease stays held.
+    """`table` is as of the log's last commit. If a job is claimed meanwhile, the lease stays held.
 
     `write_page` gets the directory for its files. A page that fails gets one more attempt, on any command.
     """
-    journal = membership.journal
-    if (lease := membership.claim_lease(REPORT_LEASE, journal.entry_count)) is None:
+    log, worker_id = shared.log, shared.worker_id
+    if not log.append_entry(Claimed(worker_id, (REPORT_LEASE,)), epoch := log.commit_count):
         return
+    entry = Published(worker_id, REPORT_LEASE, epoch, has_report=bool(write_page))
 
     def is_current() -> bool:
-        return journal.state.is_held(lease) and journal.state.last_epoch == lease.epoch
+        return log.state.is_held(entry) and log.state.last_epoch == epoch
 
-    membership.remove_drafts()
-    while is_current() and not membership.publish_file(RESULTS_FILE, table):
+    shared.remove_drafts()
+    while is_current() and not shared.publish_file(RESULTS_FILE, table):
         pass
     try:
         if write_page and is_current():
-            write_page(directory := membership.get_draft_directory())
-            while is_current() and not membership.publish_drafts(_list_drafts(directory, journal)):
+            write_page(shared.draft_directory)
+            while is_current() and not shared.publish_drafts(_list_drafts(shared)):
                 pass
     except JobError as error:
-        journal.read_entries()
-        if is_current() and journal.state.failures.get(REPORT_LEASE):
+        log.read_entries()
+        if is_current() and log.state.jobs[REPORT_LEASE].failures:
             raise
-        journal.append_entry(Released(lease.command_id, REPORT_LEASE, lease.epoch, str(error)))
-    membership.remove_superseded_files()
-    entry = Published(lease.command_id, REPORT_LEASE, lease.epoch, has_report=bool(write_page))
-    while is_current() and not journal.append_entry(entry, journal.entry_count):
-        pass
+        log.append_entry(Released(worker_id, REPORT_LEASE, epoch, str(error)))
+    shared.remove_all_superseded_files()
+    log.append_entries(lambda _: [entry] if is_current() else [])
 
 
-def _list_drafts(directory: Path, journal: Journal) -> Iterator[str]:
+def _list_drafts(shared: SharedDirectory) -> Iterator[str]:
     """The sweep's page is last, since it links to the others. A job that is absent gets none."""
-    sweep_directory = journal.sweep_directory
-    create_shared_directory(sweep_directory / FIGURE_DIRECTORY)
-    paths = (path for path in directory.rglob("*") if path.is_file())
-    names = [str(path.relative_to(directory)) for path in paths]
+    create_shared_directory(shared.path / FIGURE_DIRECTORY)
+    paths = (path for path in shared.draft_directory.rglob("*") if path.is_file())
+    names = [str(path.relative_to(shared.draft_directory)) for path in paths]
     for name in sorted(names, key=lambda name: name == REPORT_FILE):
-        if (sweep_directory / name).parent.is_dir():
+        if (shared.path / name).parent.is_dir():
             yield name

@@ -7,20 +7,17 @@ from pathlib import Path
 
 import msgspec
 
-from orbitsplit.backends.build_identity import SOURCE_DIGEST, describe_platform
+from orbitsplit.backends.build_identity import SOURCE_DIGEST
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.job.inputs import format_differences
-from orbitsplit.experiment.job.output_directory import read_json, write_json
+from orbitsplit.experiment.store import Store
+from orbitsplit.experiment.sweep.job_reuse import omit_runtime
+from orbitsplit.experiment.sweep.log.encoding import decode_object
 from orbitsplit.experiment.sweep.scheduled_job import ScheduledJob
 from orbitsplit.experiment.sweep.sweep_record import JobRecord, SweepRecord
-from orbitsplit.records.files import sync_directory
-from orbitsplit.records.layout import LEASE_DIRECTORY
 from orbitsplit.records.machine import Platform
-from orbitsplit.records.permissions import create_shared_directory
 from orbitsplit.user_code.comparison import StoredFiles, read_stored_files
 from orbitsplit.user_code.snapshot import LISTED, Snapshot
-
-GENERATION_DIRECTORY = f"{LEASE_DIRECTORY}/generations"
 
 
 class Generation(SweepRecord):
@@ -48,19 +45,13 @@ def create_generation(
     )
 
 
-def get_generation_path(sweep_directory: Path, generation_id: str) -> Path:
-    return sweep_directory / GENERATION_DIRECTORY / f"{generation_id}.json"
+def format_generation_key(generation_id: str) -> str:
+    return f"generations/{generation_id or 'none'}"
 
 
-def read_generation(sweep_directory: Path, generation_id: str) -> Generation:
-    return read_json(get_generation_path(sweep_directory, generation_id), Generation)
-
-
-def write_generation(sweep_directory: Path, generation: Generation) -> None:
-    path = get_generation_path(sweep_directory, generation.generation_id)
-    create_shared_directory(path.parent)
-    sync_directory(path.parents[1])
-    write_json(path, msgspec.to_builtins(generation))
+def read_generation(store: Store, generation_id: str) -> Generation:
+    key = format_generation_key(generation_id)
+    return decode_object(store.read_object(key), Generation, key)
 
 
 def find_difference(generation: Generation, jobs: Sequence[ScheduledJob]) -> str | None:
@@ -85,7 +76,7 @@ def find_job_difference(record: SweepRecord, jobs: Sequence[ScheduledJob]) -> st
     if len(record.jobs) != len(jobs):
         return f"it has {len(jobs)} jobs instead of {len(record.jobs)}"
     for (name, recorded), job in zip(record.jobs.items(), jobs, strict=True):
-        if differences := format_differences(*map(_omit_runtime, (recorded.inputs, job.inputs))):
+        if differences := format_differences(*map(omit_runtime, (recorded.inputs, job.inputs))):
             return f"in job {name}, {differences}"
     return None
 
@@ -104,28 +95,6 @@ def require_pinned_files(generation: Generation, job: ScheduledJob) -> None:
                 f"job {job.name}: {difference} since the sweep's first command started. "
                 "Restore it, or end the other commands first."
             )
-
-
-def require_platform(platform: Platform | None, sweep_directory: Path) -> None:
-    """Raise InputError if this machine would round differently, other than by its CPU's type."""
-    if platform is None:
-        return
-    own = describe_platform(platform.instruction_set)
-    if platform.instruction_set not in ("", own.instruction_set):
-        raise InputError(
-            f"cannot join {sweep_directory}: it is computed with the instruction set "
-            f'"{platform.instruction_set}", and this machine has "{own.instruction_set}". For a mixed '
-            "cluster, start a sweep with the runtime.instruction_set of its oldest machine."
-        )
-    if platform.libraries not in ("", own.libraries):
-        raise InputError(
-            f"cannot join {sweep_directory}: it is computed with {platform.libraries}, and this "
-            f"command has {own.libraries}. Install those, or continue it without --join."
-        )
-
-
-def _omit_runtime(inputs: Mapping[str, str]) -> dict[str, str]:
-    return {key: value for key, value in inputs.items() if not key.startswith("runtime.")}
 
 
 def _list_changed_files(

@@ -34,7 +34,7 @@ class ProgressCopier:
             status = os.fstat(source.fileno())
             inode, offset = self._positions.setdefault(name, (0, 0))
             if inode != status.st_ino or offset > status.st_size:  # A new attempt has replaced it.
-                for directory in (self._directory, target):  # A deleted command gets no directory.
+                for directory in (*reversed(self._directory.parents[:2]), self._directory, target):
                     create_shared_directory(directory)
                 write_volatile(target / SCENARIO_FILE, (job_directory / SCENARIO_FILE).read_bytes())
                 write_volatile(target / METRICS_FILE, source.read())

@@ -15,7 +15,7 @@ from orbitsplit.experiment.execution.executor import Task
 
 # On one machine. A job requests no rounds while it uploads and commits, so one would leave gaps.
 MAX_POOL_COUNT = 3
-MAX_MACHINE_COUNT = 16  # for one job, whose protocol bounds its speed
+MAX_MACHINE_COUNT = 3  # helpers of one job. Its protocol bounds its speed, so more gain nothing.
 WORKERS_PER_RELAY = 2  # over all pools of a job, whose cores other jobs use too
 MAX_START_COUNT = 5  # of one job's pool on one machine, if it ends by itself
 MIN_REMAINING_TIME_S = 2.0  # A pool takes about that long to start.

@@ -1,12 +1,10 @@
-"""Lets equal commands compute each other's rounds. The caller carries their `PoolState`s."""
+"""Lets workers compute each other's rounds. The caller carries their `PoolState`s."""
 
 import contextlib
-import math
 import os
 import shutil
-import socket
 from collections import Counter
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Container, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -20,7 +18,6 @@ from orbitsplit.backends.remote.pool_list import (
     PoolList,
     format_list_name,
 )
-from orbitsplit.experiment.execution.capacity import measure_machine
 from orbitsplit.experiment.execution.executor import JobSize, Task, TaskResult
 from orbitsplit.experiment.execution.local_executor import LocalExecutor
 from orbitsplit.experiment.execution.task_runner import POLL_INTERVAL_S
@@ -31,13 +28,9 @@ from orbitsplit.experiment.sweep.pooling.access import (
 )
 from orbitsplit.experiment.sweep.pooling.allocation import (
     MAX_START_COUNT,
-    PoolDemand,
     can_use_pools,
-    choose_job,
     create_pool_task,
 )
-from orbitsplit.experiment.sweep.pooling.job_progress import JobProgress
-from orbitsplit.experiment.sweep.pooling.rate_model import RateModel
 from orbitsplit.records.files import write_atomically
 from orbitsplit.records.machine import Platform
 
@@ -45,21 +38,18 @@ _ANY_TASK = Task(kind="pool", directory="", cache_directory="", hang_timeout_s=0
 
 
 class JobOffer(msgspec.Struct):
-    """One attempt of a job, whose rounds other commands may compute."""
+    """One attempt of a job, whose rounds other workers may compute."""
 
     job_name: str
     secret: bytes
     size: JobSize | None
     process_limit: int | None
     instruction_set: str
-    remaining_time_s: float | None  # None until it is measured
 
 
 class PoolState(msgspec.Struct):
     """It has secrets, so only the user may read it. Both tables are keyed by `format_list_name`."""
 
-    host: str = ""
-    uses_tls: bool = False
     offers: dict[str, JobOffer] = {}
     pools: dict[str, tuple[str, int] | None] = {}  # the address of each, once it listens
 
@@ -68,7 +58,6 @@ class PoolState(msgspec.Struct):
 class _OwnJob:
     task: Task  # as requested
     secret: bytes
-    progress: JobProgress
     pool_list: PoolList
 
 
@@ -80,53 +69,55 @@ class PoolingExecutor:
         self._local = local
         self._address = choose_listener_address(host)
         self._tls = read_configured_tls()
-        self._machine = measure_machine()
-        self._rates = RateModel()
         self._tasks: dict[Task, _OwnJob | None] = {}  # all but the pools, as started
         self._pools: dict[Task, str] = {}  # the key of each one's offer, until it has ended
         self._cancelled_pools: set[Task] = set()
         self._failure_counts: Counter[str] = Counter()  # of the pools, by key
         self._results: list[TaskResult] = []  # that arrived while pools were stopping
 
+    def describe_access(self) -> tuple[str, bool]:
+        """Return what a job's helpers must share with its holder, and whether others can connect."""
+        return f"{os.geteuid()}-{bool(self._tls)}", not is_loopback(self._address)
+
+    def has_offer(self, task: Task | None) -> bool:
+        return any(job and job.task == task for job in self._tasks.values())
+
     def describe_pools(self) -> PoolState:
-        offers = {}
-        jobs = list(filter(None, self._tasks.values()))
-        running, machines = {"": [job.progress for job in jobs]}, {"": self._machine}
-        self._rates.record_progress(running, machines)
-        self._rates.update_estimates(running, machines)
-        for job in jobs:
-            task, time_s = job.task, job.progress.remaining_time_s
-            offers[format_list_name(job.secret, True)] = JobOffer(
-                Path(task.directory).name,
+        offers = {
+            format_list_name(job.secret, True): JobOffer(
+                Path(job.task.directory).name,
                 job.secret,
-                task.size,
-                task.process_limit,
-                task.instruction_set,
-                time_s if math.isfinite(time_s) else None,
+                job.task.size,
+                job.task.process_limit,
+                job.task.instruction_set,
             )
+            for job in filter(None, self._tasks.values())
+        }
         pools = {key: _read_address(task) for task, key in self._list_live_pools().items()}
-        return PoolState(socket.gethostname(), bool(self._tls), offers, pools)
+        return PoolState(offers, pools)
 
     def update_peers(
-        self, peers: Mapping[str, PoolState], create_task: Callable[[str], Task]
+        self,
+        peers: Mapping[str, PoolState],
+        helped_names: Container[str],
+        create_task: Callable[[str], Task | None],
     ) -> None:
-        """`peers` has the other live commands by name.
+        """`peers` has the helpers of this worker's jobs, and the holders of the jobs `helped_names`.
 
         `create_task` takes a job's name, and returns a task in a new directory with its scenario.
         """
-        peers = {name: peer for name, peer in peers.items() if peer.uses_tls == bool(self._tls)}
         for job in filter(None, self._tasks.values()):
             _write_pool_list(job, peers)
         offers = {
             key: offer
             for peer in peers.values()
-            if _can_reach(peer, self._address)
             for key, offer in peer.offers.items()
+            if offer.job_name in helped_names
         }
         self._cancel_pools(lambda key: key not in offers)
-        if offers and all(task.kind != "job" for task in self._tasks):
-            pool_counts = Counter(key for peer in peers.values() for key in peer.pools)
-            self._add_pool(offers, pool_counts, create_task)
+        for key in offers.keys() - self._pools.values():
+            if self._failure_counts[key] < MAX_START_COUNT:
+                self._add_pool(key, offers[key], create_task)
 
     def select_platform(self, task: Task) -> Platform:
         return self._local.select_platform(task)
@@ -143,7 +134,7 @@ class PoolingExecutor:
         # A peer cannot deliver the artifacts of the user's code.
         if can_use_pools(task) and not (task.size and task.size.runs_user_code):
             secret = os.urandom(wire.TOKEN_BYTES)
-            job = _OwnJob(task, secret, JobProgress(task), PoolList())
+            job = _OwnJob(task, secret, PoolList())
             task = replace(task, encoded_pool_access=self._encode_access(secret))
         self._tasks[task] = job
         self._local.start_task(task)
@@ -185,31 +176,21 @@ class PoolingExecutor:
         return results
 
     def _add_pool(
-        self,
-        offers: dict[str, JobOffer],
-        pool_counts: Counter[str],
-        create_task: Callable[[str], Task],
+        self, key: str, offer: JobOffer, create_task: Callable[[str], Task | None]
     ) -> None:
-        demands = {
-            key: PoolDemand(
-                _apply_offer(_ANY_TASK, offer),
-                math.inf if offer.remaining_time_s is None else offer.remaining_time_s,
-                pool_counts[key],
-            )
-            for key, offer in offers.items()
-            if key not in self._pools.values() and self._failure_counts[key] < MAX_START_COUNT
-        }
-        if (key := choose_job(demands, self._pools, self._machine)) is None:
+        is_idle = all(task.kind != "job" for task in self._tasks)
+        if not (is_idle and self._local.has_capacity(_apply_offer(_ANY_TASK, offer))):
             return
-        if self._local.has_capacity(demands[key].task):
-            try:
-                task = _apply_offer(create_task(offers[key].job_name), offers[key])
-            except OSError:  # This machine's disk is full.
-                self._failure_counts[key] += 1
-                return
-            task = replace(task, encoded_pool_access=self._encode_access(offers[key].secret))
-            self._pools[task] = key
-            self._local.start_task(task)
+        try:
+            task = create_task(offer.job_name)
+        except OSError:  # This machine's disk is full.
+            task = None
+        if task is None:
+            self._failure_counts[key] += 1
+            return
+        access = self._encode_access(offer.secret)
+        self._pools[task := replace(_apply_offer(task, offer), encoded_pool_access=access)] = key
+        self._local.start_task(task)
 
     def _list_live_pools(self) -> dict[Task, str]:
         return {task: key for task, key in self._pools.items() if task not in self._cancelled_pools}
@@ -232,11 +213,6 @@ def _apply_offer(task: Task, offer: JobOffer) -> Task:
         process_limit=offer.process_limit,
         instruction_set=offer.instruction_set,
     )
-
-
-def _can_reach(peer: PoolState, address: str) -> bool:
-    """A loopback address means something else on another machine."""
-    return peer.host == socket.gethostname() or not is_loopback(address)
 
 
 def _read_address(pool: Task) -> tuple[str, int] | None:

@@ -29,6 +29,10 @@ class JobProgress:
         self._stop: Stop | None = None
         self._status: dict[str, Any] = {}
 
+    def set_scenario(self, scenario: Scenario) -> None:
+        self._stop, ignored = scenario.stop, dict.fromkeys((*SEED_KEYS, "stop"))
+        self.settings = msgspec.json.encode(msgspec.to_builtins(scenario) | ignored)
+
     def end_attempt(self) -> None:
         """Ignore status.json until the next attempt writes it."""
         self.is_advancing, self._is_attempt_ended = False, True
@@ -39,10 +43,7 @@ class JobProgress:
             directory = Path(self.task.directory)
             if self._stop is None:
                 content = (directory / SCENARIO_FILE).read_bytes()
-                scenario = msgspec.toml.decode(content, type=Scenario)
-                self._stop = scenario.stop
-                ignored = dict.fromkeys((*SEED_KEYS, "stop"))
-                self.settings = msgspec.json.encode(msgspec.to_builtins(scenario) | ignored)
+                self.set_scenario(msgspec.toml.decode(content, type=Scenario))
             return Run(directory).status or {}
         return {}
 

@@ -15,6 +15,7 @@ import stat
 import uuid
 from pathlib import Path
 
+from orbitsplit.errors import InputError
 from orbitsplit.records import layout
 from orbitsplit.records.files import move_entry, sync_paths
 from orbitsplit.records.ownership import list_entries
@@ -55,8 +56,28 @@ def is_being_replaced(sweep_directory: Path, job_name: str) -> bool:
 
 
 def has_entry(path: Path) -> bool:
-    """An NFS client may have cached the absence of a name, but it lists a directory anew."""
-    return path.name in os.listdir(path.parent)
+    """Raise FileNotFoundError without its parent. Opening that makes an NFS client look it up anew."""
+    os.scandir(path.parent).close()
+    with contextlib.suppress(FileNotFoundError):
+        return bool(path.lstat())
+    os.scandir(path.parent).close()
+    return False
+
+
+def require_one_file_system(sweep_directory: Path, staging_name: str, option: str) -> None:
+    """Raise InputError if no result could be installed. Linux compares the mounts before the names."""
+    job_directory = sweep_directory / layout.JOB_DIRECTORY
+    try:
+        os.rename(sweep_directory / staging_name / "absent", job_directory / "absent")
+    except FileNotFoundError:
+        pass
+    except OSError as error:
+        if error.errno != errno.EXDEV:
+            raise
+        raise InputError(
+            f"{job_directory} is on another file system than {sweep_directory}, which {option} does "
+            "not support. Move the whole output directory there."
+        ) from None
 
 
 def rename_once(source: Path, target: Path) -> None:

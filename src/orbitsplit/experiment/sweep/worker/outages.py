@@ -1,4 +1,4 @@
-"""Lets a command wait while its output directory is full or out of reach."""
+"""Lets a command wait while its store or its output directory is full or out of reach."""
 
 import contextlib
 import errno
@@ -8,18 +8,22 @@ import os
 import time
 from collections.abc import Callable, Collection, Iterator
 from pathlib import Path
+from typing import TypeVar
 
 from orbitsplit.errors import InputError, StorageUnavailableError, is_caused_by_storage
 from orbitsplit.scenario.sections.control import Runtime
 
 _logger = logging.getLogger(__name__)
+_Result = TypeVar("_Result")
+
+RETRY_DELAY_S = 1.0
 
 
 class OutageMonitor:
     """Errors that follow each other within a lease's timeout are one outage."""
 
-    def __init__(self, sweep_directory: Path, local_directory: Path, runtime: Runtime) -> None:
-        self._sweep_directory = sweep_directory
+    def __init__(self, location: str, local_directory: Path, runtime: Runtime) -> None:
+        self._location = location
         self._local_directory = local_directory
         self._runtime = runtime
         self._first_error_s = self._last_error_s = -math.inf
@@ -35,14 +39,21 @@ class OutageMonitor:
             now_s = time.monotonic()
             if now_s - self._last_error_s > self._runtime.lease_timeout_s:
                 self._first_error_s = now_s
-                _logger.warning("Waiting for %s: %s", self._sweep_directory, error)
+                _logger.warning("Waiting for %s: %s", self._location, error)
             self._last_error_s = now_s
             if now_s - self._first_error_s > (timeout_s := self._runtime.cluster_timeout_s):
                 raise StorageUnavailableError(
-                    f"{self._sweep_directory} has failed for runtime.cluster_timeout_s = "
+                    f"{self._location} has failed for runtime.cluster_timeout_s = "
                     f"{timeout_s:g}: {error}"
                 ) from error
             handle_error()
+
+    def retry_call(self, function: Callable[[], _Result]) -> _Result:
+        """Repeat `function` until it returns, or until `tolerate_errors` raises."""
+        while True:
+            with self.tolerate_errors():
+                return function()
+            time.sleep(min(RETRY_DELAY_S, self._runtime.lease_timeout_s / 10))
 
     def has_recent_error(self) -> bool:
         return time.monotonic() - self._last_error_s < self._runtime.lease_timeout_s

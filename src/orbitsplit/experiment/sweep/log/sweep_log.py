@@ -1,0 +1,104 @@
+"""Reads and appends the commits of a sweep's log. A commit is one object, whose key is its index.
+
+A conditional create gives each index to one writer. A writer builds its entries from the state that all
+earlier commits give, and builds them again if another writer takes the index. So no entry is ever applied
+to a state that its writer has not seen.
+"""
+
+import uuid
+from collections.abc import Callable, Sequence
+
+import msgspec
+
+from orbitsplit.errors import InputError
+from orbitsplit.experiment.store import DamagedObjectError, ObjectNotFoundError, Store
+from orbitsplit.experiment.store.concurrency import call_concurrently
+from orbitsplit.experiment.sweep.log.encoding import decode_object, encode_object
+from orbitsplit.experiment.sweep.log.entries import Entry
+from orbitsplit.experiment.sweep.log.state import SweepState
+
+LOG_PREFIX = "log/"
+SERIAL_READ_COUNT = 4  # A reader that finds more commits than this requests several at once.
+MAX_READ_AHEAD_COUNT = 64
+
+
+class Commit(msgspec.Struct):
+    commit_id: str  # random, so that a writer recognises its own commit after a lost reply
+    entries: list[Entry]
+
+
+class SweepLog:
+    """Use it from one thread. An append that raises an OSError may still have had its effect."""
+
+    def __init__(self, store: Store) -> None:
+        self.store = store
+        self.state, self.commit_count = SweepState(), 0
+        self._last_id: str | None = ""
+
+    def read_entries(self) -> None:
+        """Update `state`. It is a new object if the user has deleted or replaced the log."""
+        last = self._read_commit(self.commit_count - 1) if self.commit_count else Commit("", [])
+        if last is None or last.commit_id != self._last_id:
+            self.state, self.commit_count, self._last_id = SweepState(), 0, ""
+        self._read_new_commits()
+
+    def append_entries(self, create_entries: Callable[[SweepState], Sequence[Entry]]) -> bool:
+        """Commit the result of `create_entries`. Return False once the state accepts none of it."""
+        self.read_entries()
+        while any(map(self.state.accepts_entry, entries := create_entries(self.state))):
+            commit = Commit(uuid.uuid4().hex, list(entries))
+            if self.store.create_object(format_log_key(self.commit_count), encode_object(commit)):
+                self._apply_commit(commit)
+                return True
+            if commit.commit_id in self._read_new_commits():
+                return True
+        return False
+
+    def append_entry(self, entry: Entry, expected_count: int | None = None) -> bool:
+        """Return False if the state refuses `entry`, or if `commit_count` is not `expected_count`."""
+        return self.append_entries(
+            lambda _: [entry] if expected_count in (None, self.commit_count) else []
+        )
+
+    def _read_new_commits(self) -> list[str]:
+        """Return their ids."""
+        commit_ids: list[str] = []
+        while True:
+            count = min(len(commit_ids), MAX_READ_AHEAD_COUNT)
+            for commit in self._read_commits(count if count >= SERIAL_READ_COUNT else 1):
+                if commit is None:
+                    return commit_ids
+                self._apply_commit(commit)
+                commit_ids.append(commit.commit_id)
+
+    def _read_commits(self, count: int) -> list[Commit | None]:
+        if count == 1:
+            return [self._read_commit(self.commit_count)]
+        commits = list[Commit | None]([None] * count)
+
+        def read_commit(offset: int) -> None:
+            commits[offset] = self._read_commit(self.commit_count + offset)
+
+        call_concurrently(read_commit, range(count))
+        return commits
+
+    def _read_commit(self, index: int) -> Commit | None:
+        key = format_log_key(index)
+        try:
+            return decode_object(self.store.read_object(key), Commit, key)
+        except ObjectNotFoundError:
+            return None
+        except DamagedObjectError as error:
+            raise InputError(
+                f"{error}. End the sweep's commands, and delete {self.store.url}. "
+                "The jobs that are installed in the output directory are kept."
+            ) from error
+
+    def _apply_commit(self, commit: Commit) -> None:
+        self._last_id = None  # If a signal interrupts this call, the next read starts again.
+        self.state.apply_commit(self.commit_count, commit.entries)
+        self.commit_count, self._last_id = self.commit_count + 1, commit.commit_id
+
+
+def format_log_key(index: int) -> str:
+    return f"{LOG_PREFIX}{index:09d}"
