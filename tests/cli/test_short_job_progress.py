@@ -9,7 +9,9 @@ from orbitsplit.cli import progress
 
 
 def report_states(directory, states):
-    job = SimpleNamespace(name="run", directory=directory, restart_reasons=[], summary=None)
+    job = SimpleNamespace(
+        name="run", directory=directory, reported_status=None, restart_reasons=[], summary=None
+    )
     with progress.show_progress("") as update_progress:
         for job.state in states:
             if job.state in ("verifying", "ended"):
@@ -45,7 +47,7 @@ def test_sweep_reads_a_status_only_when_its_line_is_due(tmp_path, monkeypatch, c
     monkeypatch.setattr(progress, "REFRESH_INTERVAL_S", 0.25)
     monkeypatch.setattr(progress, "Run", open_run)
     monkeypatch.setattr(progress, "time", clock)
-    fields = {"state": "running", "restart_reasons": [], "summary": None}
+    fields = {"state": "running", "restart_reasons": [], "summary": None, "reported_status": None}
     jobs = [SimpleNamespace(name=name, directory=tmp_path / name, **fields) for name in "ab"]
     now_s = 0
     with progress.show_progress("") as update_progress:
