@@ -37,6 +37,6 @@ $(INSTALLED): pyproject.toml setup.py constraints.txt $(NATIVE_SOURCES)
 	@echo "Installing orbitsplit and its pinned dependencies into .venv"
 	test -x $(BIN)/pip || $(PYTHON) -m venv .venv
 	$(PIP_INSTALL) setuptools
-	$(PIP_INSTALL) --no-build-isolation --editable '.[cluster,privacy,tensorboard,dev]'
+	$(PIP_INSTALL) --no-build-isolation --editable '.[bucket,cluster,privacy,tensorboard,dev]'
 	$(BIN)/python -m compileall -qq -j0 .venv/lib src || true  # Some libraries hold files for other Python versions.
 	touch $@

@@ -35,10 +35,10 @@ if "orbitsplit.backends.remote.agent" in sys.orig_argv:
             outgoing.add(stream)
         return connect_ex(stream, address)
 
-    def send_or_reset(stream, data):
+    def send_or_reset(stream, data, flags=0):
         if stream not in outgoing or next(counts) % 20:
-            return send(stream, data)
-        send(stream, data[: len(data) // 2])
+            return send(stream, data, flags)
+        send(stream, data[: len(data) // 2], flags)
         stream.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
         stream.shutdown(socket.SHUT_RDWR)
         open(MARKER_PATH, "w").close()

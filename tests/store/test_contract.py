@@ -61,7 +61,7 @@ def test_key_cannot_leave_the_store(store, key):
 
 
 def test_each_race_has_one_winner(store):
-    barrier = threading.Barrier(8)
+    barrier = threading.Barrier(8, timeout=120)
 
     def create_objects(writer):
         results = []

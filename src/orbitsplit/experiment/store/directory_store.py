@@ -9,8 +9,9 @@ import errno
 import os
 import re
 import uuid
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
+from typing import BinaryIO
 
 from orbitsplit.errors import InputError, is_caused_by_full_disk
 from orbitsplit.experiment.store.errors import (
@@ -32,7 +33,7 @@ from orbitsplit.records.permissions import Access, create_file, create_shared_di
 
 _TEMPORARY_NAME = re.compile(r"\.[0-9a-f]{32}\.tmp")
 _DEFAULT_ACCESS = Access(0o666)  # less the umask
-_MAX_CREATE_ATTEMPT_COUNT = 4
+_MAX_CREATE_ATTEMPT_COUNT = 5
 
 
 class DirectoryStore:
@@ -50,12 +51,28 @@ class DirectoryStore:
                 sync_directory(self.directory.parent)
 
     def create_object(self, key: str, content: bytes, access: Access | None = None) -> bool:
-        validate_key(key)
+        return self.create_from_parts(key, [content], access)
+
+    def create_from_parts(self, key: str, parts: Iterable[bytes], access: Access | None) -> bool:
+        """Like `create_object`. An error of `parts` leaves no object."""
+        path, is_durable = self.directory / validate_key(key), not key.startswith(HEARTBEAT_PREFIX)
+        temporary_path = path.with_name(f".{uuid.uuid4().hex}.tmp")
         with self._translate_errors():
-            for _ in range(_MAX_CREATE_ATTEMPT_COUNT - 1):
-                with contextlib.suppress(FileNotFoundError):  # A deletion has removed the parent.
-                    return self._link_object(key, content, access or _DEFAULT_ACCESS)
-            return self._link_object(key, content, access or _DEFAULT_ACCESS)
+            try:
+                with self._create_file(key, temporary_path, access or _DEFAULT_ACCESS) as stream:
+                    stream.writelines(parts)
+                    stream.flush()
+                    if is_durable:
+                        os.fsync(stream.fileno())
+                is_created = _link_file(temporary_path, path)
+            finally:
+                with contextlib.suppress(OSError):
+                    temporary_path.unlink()
+            if (
+                is_durable
+            ):  # Also after a refusal, since the caller may rely on the winner's object.
+                sync_directory(path.parent)
+        return is_created
 
     def read_object(self, key: str, offset: int = 0, byte_count: int | None = None) -> bytes:
         path = self.directory / validate_key(key)
@@ -94,27 +111,14 @@ class DirectoryStore:
         with self._translate_errors(), os.scandir(self.directory) as entries:
             return all(_is_temporary(item.name) or item.name == "lost+found" for item in entries)
 
-    def _link_object(self, key: str, content: bytes, access: Access) -> bool:
-        path, is_durable = self.directory / key, not key.startswith(HEARTBEAT_PREFIX)
-        temporary_path = path.with_name(f".{uuid.uuid4().hex}.tmp")
-        try:
-            try:
-                stream = create_file(temporary_path, access)
-            except FileNotFoundError:
-                self._create_parents(key)
-                stream = create_file(temporary_path, access)
-            with stream:
-                stream.write(content)
-                stream.flush()
-                if is_durable:
-                    os.fsync(stream.fileno())
-            is_created = _link_file(temporary_path, path)
-        finally:
-            with contextlib.suppress(OSError):
-                temporary_path.unlink()
-        if is_durable:  # Also after a refusal, because the caller may rely on the winner's object.
-            sync_directory(path.parent)
-        return is_created
+    def _create_file(self, key: str, path: Path, access: Access) -> BinaryIO:
+        """A deletion removes empty directories, so it may remove one that this has just created."""
+        for attempt_index in range(_MAX_CREATE_ATTEMPT_COUNT):
+            with contextlib.suppress(FileNotFoundError):
+                if attempt_index:
+                    self._create_parents(key)
+                return create_file(path, access)
+        raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), str(path.parent))
 
     def _create_parents(self, key: str) -> None:
         self._require_root()

@@ -34,6 +34,11 @@ class Store(Protocol):
     def is_empty(self) -> bool: ...
 
 
+def is_bulk_key(key: str) -> bool:
+    """Return whether the object may be a pack, whose transfer must delay no entry of the log."""
+    return key.startswith(("jobs/", PRIVATE_PREFIX))
+
+
 def is_relative_name(name: str) -> bool:
     """Return whether `name` is a normalised path that cannot leave the directory it is joined to."""
     return "\0" not in name and {"", ".", ".."}.isdisjoint(name.split("/"))

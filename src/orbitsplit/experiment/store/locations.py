@@ -9,8 +9,13 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from orbitsplit.errors import InputError
+from orbitsplit.experiment.store.bucket_credentials import BUCKET_SCHEMES
 from orbitsplit.experiment.store.directory_store import DirectoryStore
-from orbitsplit.experiment.store.errors import ObjectNotFoundError, StoreDeniedError
+from orbitsplit.experiment.store.errors import (
+    ObjectNotFoundError,
+    StoreDeniedError,
+    StoreUnavailableError,
+)
 from orbitsplit.experiment.store.interface import MARKER_KEY, Store
 
 RACE_WRITER_COUNT = 8
@@ -25,7 +30,17 @@ def open_store(url: str, instance_credentials: bool = False) -> Store:
     scheme, separator, _ = url.partition("://")
     if not separator:
         return DirectoryStore(Path(url))
-    raise InputError(f"a store is a directory, or an s3://, gs:// or az:// URL, not {scheme}://")
+    if scheme not in BUCKET_SCHEMES:
+        raise InputError(
+            f"a store is a directory, or an s3://, gs:// or az:// URL, not {scheme}://"
+        )
+    try:
+        from orbitsplit.experiment.store.bucket_store import BucketStore  # It imports obstore.
+    except ModuleNotFoundError as error:
+        raise InputError(
+            f"{scheme}:// needs the extra `bucket`: pip install '.[bucket]'"
+        ) from error
+    return BucketStore(url, instance_credentials)
 
 
 def is_prepared(store: Store) -> bool:
@@ -75,7 +90,9 @@ def _require_conditional_create(store: Store) -> None:
 
     def create_probe(index: int) -> bool:
         barrier.wait()
-        return store.create_object(key, bytes([index]))
+        with contextlib.suppress(StoreUnavailableError):  # S3 may answer a loser with a conflict.
+            return store.create_object(key, bytes([index]))
+        return False
 
     with ThreadPoolExecutor(RACE_WRITER_COUNT) as pool:
         try:
@@ -84,9 +101,10 @@ def _require_conditional_create(store: Store) -> None:
             barrier.abort()
             results = (store.create_object(key, bytes([index])) for index in range(2))
         winner_count = sum(results)
+    winner_count += store.create_object(key, b"")
     store.delete_object(key)
     if winner_count > 1:
         raise InputError(
-            f"{store.url} has no atomic conditional create: {winner_count} concurrent writers "
+            f"{store.url} has no atomic conditional create: {winner_count} writers "
             "created the same object. Two workers could then both own a job."
         )

@@ -1,17 +1,11 @@
-"""Runs transfers in other processes, so that they share no GIL and no lock with a command's control path.
-
-`multiprocessing` would either fork a process that has threads, or import the user's script again.
-"""
+"""Runs transfers in other processes, so that they share no GIL and no lock with a command's control path."""
 
 import contextlib
 import errno
-import json
 import logging
 import os
 import pickle
 import queue
-import select
-import signal
 import subprocess
 import sys
 import threading
@@ -22,13 +16,11 @@ from functools import partial
 from logging.handlers import BufferingHandler
 from typing import Any, ParamSpec, TypeVar
 
+from orbitsplit.experiment.store.child_process import start_child_process
+
 _Parameters = ParamSpec("_Parameters")
 _Result = TypeVar("_Result")
 _Call = tuple[Future[Any], Callable[[], Any]]
-_START_CODE = (
-    "import json, signal, sys; signal.signal(signal.SIGINT, signal.SIG_IGN); "
-    f"sys.path[:] = json.loads(sys.argv[1]); from {__name__} import serve_calls; serve_calls()"
-)
 
 
 class TransferPool:
@@ -87,14 +79,10 @@ class TransferPool:
         self._stop_process(process)
 
     def _start_process(self) -> subprocess.Popen[bytes]:
-        command = [sys.executable, "-P", "-c", _START_CODE, json.dumps(list(map(str, sys.path)))]
-        environment = os.environ | {"OPENBLAS_NUM_THREADS": "1"}  # NumPy would start one per core.
         with self._lock:
             if self._is_closed:
                 raise OSError(errno.EIO, "the transfer pool is closed")
-            pipe = subprocess.PIPE
-            process = subprocess.Popen(command, stdin=pipe, stdout=pipe, env=environment)
-            self._processes.add(process)
+            self._processes.add(process := start_child_process(serve_calls))
         return process
 
     def _stop_process(self, process: subprocess.Popen[bytes] | None) -> None:
@@ -121,12 +109,8 @@ def _exchange_messages(
 
 
 def serve_calls() -> None:
-    """The command handles the signals, and needs this process to save its jobs afterwards."""
-    for number in (signal.SIGTERM, signal.SIGHUP):
-        signal.signal(number, signal.SIG_IGN)
     replies = os.fdopen(os.dup(1), "wb")
     os.dup2(2, 1)
-    threading.Thread(target=_exit_after_parent, daemon=True).start()
     logging.basicConfig(level=logging.INFO, handlers=[handler := BufferingHandler(sys.maxsize)])
     with contextlib.suppress(EOFError, BrokenPipeError):
         while True:
@@ -139,9 +123,3 @@ def serve_calls() -> None:
             handler.flush()
             replies.write(pickle.dumps((result, error, entries)))
             replies.flush()
-
-
-def _exit_after_parent() -> None:
-    (poller := select.poll()).register(0, select.POLLHUP)
-    poller.poll()
-    os._exit(1)
