@@ -49,7 +49,8 @@ def relabel_run(directory, format_version, revision=2):
     for phase in (settings, *settings["before_fork"]):
         phase["strategy"]["revision"] = revision
     (directory / "scenario.toml").write_text(tomli_w.dumps(settings))
-    (directory / "kept-defaults.json").unlink(missing_ok=True)
+    for name in ("kept-defaults.json", "checksums.sha256"):
+        (directory / name).unlink(missing_ok=True)
 
 
 def read_file_states(directory, pattern="**/*"):

@@ -6,6 +6,7 @@ import shutil
 import numpy as np
 import pytest
 from tests.experiment.releases import read_file_states, resume_run, resume_sweep, unpack_directory
+from tests.record_edits import read_embedded_json
 
 from orbitsplit import InputError, load_run, verify_run, write_report
 from orbitsplit.backends.recovery import recover_versions
@@ -122,7 +123,7 @@ def test_extension_with_another_frozen_layer_is_refused(tmp_path):
     resume_run(directory, overrides | {"stop.max_versions": 2})
     np.save(weights_path, np.full((2, 1, 3, 3), 0.2))
     assert_refused(directory, overrides, r"backbone\.npy, which the job has read")
-    inputs = json.loads((directory / "inputs.json").read_text())  # as before format 4
+    inputs = read_embedded_json(directory / "inputs.json")  # as before format 4
     inputs = {key: value for key, value in inputs.items() if not key.startswith("opened")}
     (directory / "inputs.json").write_text(json.dumps(inputs))
     shutil.rmtree(directory / "snapshot")

@@ -9,10 +9,13 @@ import shutil
 import pytest
 from tests.disk_damage import flip_bit
 from tests.experiment.interruptions import assert_same_record
+from tests.experiment.releases import read_file_states
 from tests.experiment.test_mixed_records import damage_file, mix_stages, resume_job, stages  # noqa: F401
 
-from orbitsplit import InputError, load_run, verify_run
+from orbitsplit import InputError, JobError, load_run, load_scenario, run_job, verify_run
+from orbitsplit.experiment.job.final_records import check_final_records
 from orbitsplit.records.export import write_history
+from orbitsplit.simulation.world import build_world
 
 
 def replace_text(path, text, replacement):
@@ -43,15 +46,7 @@ def test_error_names_metrics_with_a_damaged_header(stages, tmp_path):
         verify_run(directory)
 
 
-@pytest.mark.parametrize(
-    "value",
-    [
-        "05",
-        pytest.param(
-            "7", marks=pytest.mark.xfail(strict=True, reason="inputs.json has no checksum")
-        ),
-    ],
-)
+@pytest.mark.parametrize("value", ["05", "7"])
 def test_refusal_names_damaged_inputs(stages, tmp_path, value):
     path = mix_stages(stages, tmp_path / "run") / "inputs.json"
     replace_text(path, '"training.batch_size": "4"', f'"training.batch_size": "{value}"')
@@ -91,21 +86,41 @@ def test_verify_names_an_unreadable_version(stages, tmp_path, name):
         verify_run(tmp_path / "run")
 
 
-@pytest.mark.parametrize(
-    "is_deleted",
-    [
-        True,
-        pytest.param(
-            False, marks=pytest.mark.xfail(strict=True, reason="its status marks the job complete")
-        ),
-    ],
-)
-@pytest.mark.parametrize("text", ['"stop_time_s": ', '"stop_time_s'])
-def test_resume_replaces_a_damaged_summary(stages, tmp_path, text, is_deleted):
-    """The first has another value, and the second another key."""
+@pytest.mark.parametrize("overrides", [{}, {"stop.max_versions": 8}])
+@pytest.mark.parametrize("text", ['"stop_time_s": ', '"stop_time_s', '"status": "'])
+def test_damaged_summary_is_refused_until_it_is_deleted(stages, tmp_path, text, overrides):
+    """It has another value, another key, or a status that is not complete."""
     directory = shutil.copytree(stages / "complete", tmp_path / "run")
     replace_text(directory / "summary.json", text, f"{text}-")
-    if is_deleted:
+    states = read_file_states(directory)
+    with pytest.raises(InputError, match=r"summary\.json differs from .* delete it and resume"):
+        resume_job(directory, overrides)
+    assert read_file_states(directory) == states
+    if not overrides:
         (directory / "summary.json").unlink()
-    resume_job(directory)
-    assert_same_record(directory, stages / "complete")
+        resume_job(directory)
+        assert_same_record(directory, stages / "complete")
+
+
+def test_limit_that_is_raised_in_the_runs_own_scenario_extends_it(stages, tmp_path):
+    path = shutil.copytree(stages / "complete", tmp_path / "run") / "scenario.toml"
+    replace_text(path, "max_versions = 6", "max_versions = 7")
+    run = run_job(path, path.parent, resume=True, process_limit=1, report=False)
+    assert run.settings["stop"]["max_versions"] == run.final_version == 7
+    assert not any(check.omissions for check in run.verdict.checks)
+
+
+def test_resume_restores_the_scenario_of_a_complete_job(stages, tmp_path):
+    path = shutil.copytree(stages / "complete", tmp_path / "run") / "scenario.toml"
+    replace_text(path, "batch_size = 4", "batch_size = 5")
+    resume_job(path.parent)
+    assert path.read_bytes() == (stages / "complete/scenario.toml").read_bytes()
+
+
+def test_final_check_fails_a_job_with_a_damaged_run_file(stages, tmp_path):
+    directory = shutil.copytree(stages / "complete", tmp_path / "run")
+    world = build_world(load_scenario(directory / "scenario.toml"))
+    assert "run.json" in check_final_records(world, directory, 0, is_replayable=True)
+    replace_text(directory / "run.json", '"cpu": "', '"cpu": "-')
+    with pytest.raises(JobError, match=r"run\.json differs"):
+        check_final_records(world, directory, 0, is_replayable=True)

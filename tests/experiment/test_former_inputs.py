@@ -1,12 +1,11 @@
 """A job of an earlier format continues with inputs that only later releases refuse."""
 
-import json
-
 import numpy as np
 import pytest
 from tests.contacts.test_formats import create_overrides
 from tests.contacts.test_plan_passes import PASSES, RING, format_passes
 from tests.experiment.releases import SCENARIO_PATH, resume_run
+from tests.record_edits import write_run_info
 from tests.seeded.contact_plans import write_contact_plan
 
 from orbitsplit import InputError, evaluate_run, load_scenario
@@ -89,5 +88,5 @@ def test_former_run_is_evaluated_on_its_data_set(tmp_path, case):
     info["provenance"]["input_sha256"]["data.path"] = hash_file(tmp_path / "data.npz")
     if format_version == 1:
         del info["preprocessing"]
-    (run.path / "run.json").write_text(json.dumps(info))
+    write_run_info(run.path, info)
     assert evaluate_run(run.path)["label_counts"] == [8, 8, 8]

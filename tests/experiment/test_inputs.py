@@ -4,6 +4,7 @@ import json
 import os
 
 import pytest
+from tests.record_edits import read_embedded_json
 
 from orbitsplit import InputError, load_scenario, run_job, run_sweep
 from orbitsplit.experiment.job.inputs import describe_inputs, require_same_inputs
@@ -108,7 +109,7 @@ def test_renamed_study_continues(study_directory):
 def test_renamed_run_resumes_although_it_predates_a_key(study_directory):
     run_job(study_directory / "scenario.toml", study_directory / "run", report=False)
     (study_directory / "run/summary.json").unlink()
-    inputs = json.loads((study_directory / "run/inputs.json").read_text())
+    inputs = read_embedded_json(study_directory / "run/inputs.json")
     del inputs["runtime.hang_timeout_s"]
     (study_directory / "run/inputs.json").write_text(json.dumps(inputs))
     directory = study_directory.rename(study_directory.with_name("renamed"))

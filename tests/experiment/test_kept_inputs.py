@@ -18,6 +18,7 @@ from tests.experiment.releases import (
     resume_sweep,
     unpack_directory,
 )
+from tests.record_edits import write_run_info
 
 from orbitsplit import InputError, load_run, load_scenario, run_job, run_sweep, verify_run
 from orbitsplit.experiment.job.resolved_inputs import find_input_difference
@@ -105,7 +106,7 @@ def test_each_resolved_input_is_compared(overrides, expected):
 def test_job_whose_files_now_give_other_contacts_is_refused_and_unchanged(tmp_path):
     run = run_job(SCENARIO_PATH, tmp_path / "run", **OPTIONS)
     run.info["resolved_inputs"]["contacts"] = "0" * 64
-    (run.path / "run.json").write_text(json.dumps(run.info))
+    write_run_info(run.path, run.info)
     files = read_file_states(run.path, "**/[!.]*")
     with pytest.raises(InputError, match="other values than at its start: the contacts"):
         resume_run(run.path, {LIMIT_KEY: 6})

@@ -5,13 +5,13 @@ target, and the one job of `sweep` has a pattern of `model.frozen` that release 
 """
 
 import csv
-import json
 import math
 import shutil
 
 import pytest
 import tomli_w
 from tests.experiment.releases import OPTIONS, resume_run, unpack_directory
+from tests.record_edits import write_run_info
 
 from orbitsplit import load_run, load_scenario, run_job, run_sweep
 from orbitsplit.cli.formatting import describe_outcome
@@ -42,7 +42,7 @@ def create_format_5_run(scenario_path, directory, overrides=None):
     for key in ("reader_format", "learning_format"):
         del run.stored_settings["runtime"][key]
     (directory / "scenario.toml").write_text(tomli_w.dumps(run.stored_settings))
-    (directory / "run.json").write_text(json.dumps(run.info | {"format_version": 5}))
+    write_run_info(directory, run.info | {"format_version": 5})
     return run
 
 

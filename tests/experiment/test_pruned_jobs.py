@@ -1,6 +1,5 @@
 """A repeated command keeps a complete job whose records were deleted or edited."""
 
-import json
 import shutil
 
 import pytest
@@ -23,9 +22,7 @@ def copy_and_change_sweep(source, directory, change):
     """Return the job's directory. `change` is a file to rewrite, or directories to delete."""
     job_directory = shutil.copytree(source, directory) / JOB_PATH
     path = job_directory / change
-    if change == "summary.json":
-        path.write_text(json.dumps(json.loads(path.read_text()), indent=7))
-    elif change == "clock.json":
+    if change == "clock.json":
         path.write_bytes(Clock(1).encode())
     else:
         for name in change.split():
@@ -39,7 +36,7 @@ def read_record_states(directory):
     return {name: state for name, state in states.items() if name != "verdict.json"}
 
 
-@pytest.mark.parametrize("change", ["links", "nodes links", "history", "summary.json"])
+@pytest.mark.parametrize("change", ["links", "nodes links", "history"])
 def test_repeated_commands_keep_the_job(complete_sweep, tmp_path, change):
     directory = copy_and_change_sweep(complete_sweep, tmp_path / "sweep", change)
     states = read_record_states(directory)
@@ -52,13 +49,23 @@ def test_repeated_commands_keep_the_job(complete_sweep, tmp_path, change):
     assert read_record_states(single_directory) == states
 
 
+@pytest.mark.parametrize("overrides", [{}, {"training.batch_size": 3}])
+def test_edited_summary_refuses_the_sweep(complete_sweep, tmp_path, overrides):
+    path = shutil.copytree(complete_sweep, tmp_path / "sweep") / JOB_PATH / "summary.json"
+    path.write_text(f"{path.read_text()}\n")
+    states = read_file_states(path.parent)
+    with pytest.raises(InputError, match=r"summary\.json differs"):
+        resume_sweep(tmp_path / "sweep", overrides)
+    assert read_file_states(path.parent) == states
+
+
 def test_verdict_names_the_deleted_logs(complete_sweep, tmp_path):
     directory = copy_and_change_sweep(complete_sweep, tmp_path / "sweep", "links")
     resume_sweep(tmp_path / "sweep")
     assert "links/" in verify_run(directory).format_text()
 
 
-@pytest.mark.parametrize("change", ["links", "summary.json", "clock.json"])
+@pytest.mark.parametrize("change", ["links", "clock.json"])
 def test_changed_setting_refuses_the_sweep(complete_sweep, tmp_path, change):
     directory = copy_and_change_sweep(complete_sweep, tmp_path / "sweep", change)
     states = read_file_states(directory)

@@ -73,6 +73,7 @@ def test_results_exclude_the_versions_of_the_drain(run_tiny, overrides, final_ve
     assert inclusion_count == sum(row["contribution_count"] for row in run.training_metrics)
 
     # Format 1 has no is_drain column.
+    (run.path / "checksums.sha256").unlink()
     path = run.path / "metrics.csv"
     lines = path.read_text().splitlines()
     path.write_text("".join(line.rpartition(",")[0] + "\n" for line in lines))

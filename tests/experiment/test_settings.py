@@ -5,6 +5,7 @@ import tomllib
 
 import pytest
 import tomli_w
+from tests.record_edits import read_embedded_json
 
 from orbitsplit import plan_job, run_job, run_sweep
 from orbitsplit.cli.formatting import describe_outcome
@@ -53,7 +54,7 @@ def test_round_waits_for_a_fleet_whose_training_outlasts_it(repository_directory
 
 def convert_to_format_1(directory):
     settings = tomllib.loads((directory / "scenario.toml").read_text())
-    inputs = json.loads((directory / "inputs.json").read_text())
+    inputs = read_embedded_json(directory / "inputs.json")
     for table, names in FORMAT_2_KEYS.items():
         for name in names:
             del settings[table][name], inputs[f"{table}.{name}"]
@@ -63,6 +64,7 @@ def convert_to_format_1(directory):
     (directory / "inputs.json").write_text(json.dumps(inputs))
     facts = json.loads((directory / "run.json").read_text())
     (directory / "run.json").write_text(json.dumps(facts | {"format_version": 1}))
+    (directory / "checksums.sha256").unlink()
 
 
 def test_run_of_format_1_is_verified_and_resumed_with_its_own_arithmetic(tiny_path, tmp_path):

@@ -2,12 +2,12 @@
 
 import contextlib
 import csv
-import json
 from dataclasses import replace
 
 import msgspec
 import numpy as np
 import pytest
+from tests.record_edits import write_run_info
 
 import orbitsplit
 from orbitsplit.data.datasets import load_dataset
@@ -84,7 +84,7 @@ def test_run_that_began_on_the_test_split_continues_on_it(run_job):
     arrays = create_arrays() | {"validation_labels": (np.arange(80) + 1) % 4}
     run = run_job("run", arrays, TARGET | {"stop.max_versions": 1})
     info = {key: value for key, value in run.info.items() if key != "stop_split"}
-    (run.path / "run.json").write_text(json.dumps(info))
+    write_run_info(run.path, info)
     assert run_job("run", arrays, TARGET, resume=True).summary["reached_target"]
 
 

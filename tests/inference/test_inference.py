@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 import soundfile
 import torch
+from tests.record_edits import write_run_info
 from tests.soundscapes import write_recording
 from typer.testing import CliRunner
 
@@ -190,6 +191,9 @@ def test_damaged_version_and_changed_factory_are_refused(trained_run, tmp_path):
     shutil.copytree(trained_run.path, tmp_path / "run")
     run = load_run(tmp_path / "run")
     shutil.copy(run.get_version_path(1), run.get_version_path(2))
+    with pytest.raises(InputError, match="differs from its SHA-256"):
+        run.load_model(2)
+    (run.path / "checksums.sha256").unlink()  # as before format 6
     with pytest.raises(InputError, match="differs from its manifest"):
         run.load_model(2)
     path = trained_run.path.parent / "model.py"
@@ -235,9 +239,11 @@ def test_moved_study_is_evaluated(trained_run, tmp_path):
 def test_run_without_its_standardisation_needs_its_data_set(trained_run, tmp_path):
     shutil.copytree(trained_run.path, tmp_path / "run")
     info = {key: value for key, value in trained_run.info.items() if key != "preprocessing"}
-    (tmp_path / "run/run.json").write_text(json.dumps(info))
+    write_run_info(tmp_path / "run", info)
     scenario_path = tmp_path / "run/scenario.toml"
-    scenario_path.write_text(scenario_path.read_text().replace("calls.npz", "moved.npz"))
+    scenario_path.write_bytes(
+        trained_run.read_file("scenario.toml").replace(b"calls.npz", b"moved.npz")
+    )
     with pytest.raises(InputError, match=r"does not store its standardisation.*moved\.npz"):
         evaluate_run(tmp_path / "run")
     data_path = trained_run.path.parent / "calls.npz"

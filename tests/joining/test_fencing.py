@@ -27,6 +27,7 @@ from orbitsplit.experiment.sweep.log.heartbeats import HeartbeatMonitor
 from orbitsplit.experiment.sweep.log.membership import Membership
 from orbitsplit.experiment.sweep.log.status import LogStatus
 from orbitsplit.experiment.sweep.worker.held_job import HeldJob
+from orbitsplit.records.record_reader import read_record
 
 
 def extend_job(study, **options):
@@ -76,7 +77,7 @@ def test_job_with_another_machines_paths_is_not_pending(study):
     study.write_sweep([1], 1, STRATEGY_SETTINGS.replace("strategy.py", "first/strategy.py"))
     study.run_sweep()
     path = study.output / "sweep.json"
-    path.write_text(path.read_text().replace("/first/", "/second/"))
+    path.write_bytes(read_record(study.output, path.name).replace(b"/first/", b"/second/"))
     directory = study.output / "jobs/seed-1"
     run_job(directory / "scenario.toml", directory, resume=True, report=False)
     assert read_status(study.output)["state"] == "finished"

@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 import safetensors.numpy
 from benchmarks.campaigns.harness import TINY_SCENARIO_PATH
+from tests.record_edits import write_run_info
 
 from orbitsplit import InputError, load_scenario, run_job, run_sweep
 from orbitsplit.data.array_files import ORIGIN_ARRAY
@@ -157,7 +158,7 @@ def test_ambiguous_match_is_refused(create_world, options, message):
 def test_run_without_preprocessing_needs_its_own_data(create_world, source, tmp_path):
     run = Run(shutil.copytree(source.path, tmp_path / "source"))
     info = {key: value for key, value in run.info.items() if key != "preprocessing"}
-    (run.path / "run.json").write_text(json.dumps(info))
+    write_run_info(run.path, info)
     path, overrides = run.get_version_path(1), {"data.path": source.settings["data"]["path"]}
     world = create_world(path=path, overrides=overrides)
     assert world.dataset.mean == source.info["preprocessing"]["mean"]

@@ -18,6 +18,7 @@ from orbitsplit.experiment.job.saved_verdict import load_saved_verdict
 from orbitsplit.experiment.measures import compute_measures
 from orbitsplit.experiment.sweep.scheduler import Scheduler
 from orbitsplit.records import events, export, readers, time_partition
+from orbitsplit.records.checksums import write_record
 from orbitsplit.records.format_history import FormatHistory, Period
 from orbitsplit.records.layout import MIGRATED_SUM_FILE
 from orbitsplit.records.log import LogWriter, encode_frame, read_frames, read_rows
@@ -164,7 +165,8 @@ def test_wrong_stored_state_changes_no_verdict(directory, use_readers):
     states = [audit.decode_strategy_state(path.read_bytes()) for path in paths]
     assert all(states)
     for path, state in zip(paths, (states[1], b"invalid"), strict=True):
-        path.write_bytes(encode_round_sum(decode_round_sum(path.read_bytes()), state))
+        content = encode_round_sum(decode_round_sum(path.read_bytes()), state)
+        write_record(directory, f"audit/{path.name}", content)
     assert verify_run(directory) == expected
 
 

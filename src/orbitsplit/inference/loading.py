@@ -221,7 +221,9 @@ def _load_checked_version(run: Run, version: int) -> Tensors:
     tensors = run.load_version(version)
     path = run.get_version_path(version)
     if not run.has_intact_version(version):
-        raise InputError(f"{path}: it differs from its manifest; `orbitsplit recover` rebuilds it")
+        raise InputError(
+            f"{path}: it differs from its manifest, {path.stem}.json; `orbitsplit recover` rebuilds them"
+        )
     return tensors
 
 

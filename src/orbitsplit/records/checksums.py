@@ -30,6 +30,13 @@ from orbitsplit.records.files import (
 )
 from orbitsplit.records.log import has_intact_frames
 from orbitsplit.records.ownership import list_entries
+from orbitsplit.records.record_reader import (
+    LINE_PATTERN,
+    MISMATCH_TEXT,
+    PERSISTENT_PREFIXES,
+    DamagedRecordError,
+    check_records,
+)
 from orbitsplit.records.run import Run, read_complete_summary
 from orbitsplit.records.watermark import read_final_watermark
 from orbitsplit.threads import map_file_names
@@ -37,15 +44,8 @@ from orbitsplit.threads import map_file_names
 FIRST_FORMAT = 6  # that records checksums. An earlier format's files are hashed as they are found.
 DAMAGED = "0" * 64  # in place of the SHA-256 of a file that is absent or fails its check
 
-_LINE = re.compile(rb"([0-9a-f]{64})  ([!-~]+)\n")
 _VERSION_PREFIXES = (f"{layout.VERSION_DIRECTORY}/", f"{layout.AUDIT_DIRECTORY}/")
 _NUMBERED_NAME = re.compile(r"\w+/(?:state-)?(\d+)\.\w+")  # of any file of a version
-# A continued job keeps these. It writes every other file again, or appends to it.
-_PERSISTENT_PREFIXES = (
-    *_VERSION_PREFIXES,
-    *(f"{layout.PAYLOAD_DIRECTORY}/", layout.RUN_FILE, layout.ARRIVALS_FILE),
-    layout.MIGRATED_SUM_FILE,
-)
 _ABSENCE_ERRORS = (errno.ENOENT, errno.ENOTDIR, errno.EISDIR, errno.EIO)
 
 
@@ -60,7 +60,7 @@ def format_checksums(checksums: Mapping[str, str]) -> bytes:
 def read_checksums(run_directory: Path) -> dict[str, str]:
     """Return the SHA-256 by the file's path. A torn or damaged line is omitted."""
     with contextlib.suppress(FileNotFoundError):
-        lines = _LINE.findall(read_file(run_directory / layout.CHECKSUM_FILE))
+        lines = LINE_PATTERN.findall(read_file(run_directory / layout.CHECKSUM_FILE))
         return {name.decode(): digest.decode() for digest, name in lines}
     return {}
 
@@ -104,19 +104,25 @@ def amend_summary(run_directory: Path, summary: Mapping[str, object]) -> None:
 def discard_final_checksums(run_directory: Path) -> None:
     """Keep only the lines of the files that a continued job does not change."""
     if checksums := read_checksums(run_directory):
-        names = (name for name in checksums if name.startswith(_PERSISTENT_PREFIXES))
+        names = (name for name in checksums if name.startswith(PERSISTENT_PREFIXES))
         write_checksums(run_directory, {name: checksums[name] for name in names})
 
 
 def describe_changed_files(run_directory: Path) -> list[str]:
-    """Name each file outside the subdirectories that differs from its recorded checksum."""
-    return [
-        f"{name} differs from its SHA-256 in {layout.CHECKSUM_FILE}"
-        for name, digest in read_checksums(run_directory).items()
-        if "/" not in name
-        and (path := run_directory / name).is_file()
-        and hash_file(path) != digest
-    ]
+    """Name each file that differs from its checksum. Disks and the clients' logs have CRCs instead."""
+
+    def describe_file(name: str) -> str:
+        try:
+            with ignore_absence():
+                check_records(run_directory, name)
+        except DamagedRecordError:
+            return f"{name} {MISMATCH_TEXT}" + f" in {layout.CHECKSUM_FILE}" * (name in listed)
+        return ""
+
+    listed = read_checksums(run_directory)
+    names = [name for name in listed if "/" not in name or name.startswith(PERSISTENT_PREFIXES)]
+    texts = map_file_names(describe_file, run_directory, [layout.SCENARIO_FILE, *names])
+    return list(filter(None, texts))
 
 
 def list_version_names(number: int) -> list[str]:
@@ -133,7 +139,7 @@ class RecordChecker:
     """Judges the files as they are at its first look at each. It writes nothing."""
 
     def __init__(self, run_directory: Path, known_digests: KnownDigests | None = None) -> None:
-        self._run = Run(run_directory)
+        self._run = Run(run_directory, is_checked=False)
         self._known_digests = known_digests or {}
         self._checksums = read_checksums(run_directory)
         self._format_history = self._run.format_history
@@ -187,7 +193,7 @@ class RecordChecker:
             return digest == self._checksums[name]
         if not (name.startswith(_VERSION_PREFIXES) and (match := _NUMBERED_NAME.fullmatch(name))):
             is_recorded = self._format_history.initial_format >= FIRST_FORMAT
-            return not (is_recorded and name.startswith(_PERSISTENT_PREFIXES))
+            return not (is_recorded and name.startswith(PERSISTENT_PREFIXES))
         if not self.is_earlier_version(number := int(match[1])):
             return False
         is_model = name == list_version_names(number)[1]
@@ -253,7 +259,7 @@ class RecordChecker:
         """The summary's line is the last, so a truncated list lacks it."""
         if layout.SUMMARY_FILE not in self._checksums:
             return False
-        return not _LINE.sub(b"", (self._run.path / layout.CHECKSUM_FILE).read_bytes())
+        return not LINE_PATTERN.sub(b"", (self._run.path / layout.CHECKSUM_FILE).read_bytes())
 
     def _is_intact_log(self, name: str, content: bytes) -> bool:
         byte_count = self._synced_byte_counts.get(name, 0)

@@ -8,8 +8,8 @@ import msgspec
 from msgspec.structs import asdict, replace
 
 from orbitsplit.records.checksums import write_record
-from orbitsplit.records.files import read_file
 from orbitsplit.records.layout import MACHINE_FILE, RUN_FILE
+from orbitsplit.records.record_reader import read_record
 
 INSTRUCTION_SETS = ("portable", "avx2", "avx512")  # A CPU that has one has those before it.
 _DIGEST_FIELDS = ("build", "step_digest")
@@ -61,7 +61,7 @@ def rank_instruction_set(name: str) -> int:
 def read_machine_record(directory: Path) -> MachineRecord | None:
     """Before format 4, and if a power loss has emptied machine.json, it follows from run.json."""
     with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
-        record = msgspec.json.decode(read_file(directory / MACHINE_FILE), type=MachineRecord)
+        record = msgspec.json.decode(read_record(directory, MACHINE_FILE), type=MachineRecord)
         if record.identity.instruction_set or not (origin := _read_origin(directory)):
             return record
         return replace(

@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from orbitsplit.records.layout import INPUTS_FILE, OPENED_FILE_LOG, RUN_FILE
+from orbitsplit.records.record_reader import read_record
 
 # It marks a complete record of the factories' modules, which formats 1 to 3 lack.
 VERSION_KEY = "opened_files_version"
@@ -55,8 +56,8 @@ def read_input_digests(directory: Path) -> dict[str, str]:
     """
     inputs: dict[str, str] = {}
     with contextlib.suppress(OSError, ValueError, KeyError, TypeError, AttributeError):
-        digests = json.loads((directory / RUN_FILE).read_bytes())["provenance"]["input_sha256"]
+        digests = json.loads(read_record(directory, RUN_FILE))["provenance"]["input_sha256"]
         inputs |= {f"sha256({key})": digest for key, digest in digests.items()}
     with contextlib.suppress(OSError, ValueError, TypeError):
-        inputs |= json.loads((directory / INPUTS_FILE).read_bytes())
+        inputs |= json.loads(read_record(directory, INPUTS_FILE))
     return inputs | read_opened_log(directory)

@@ -37,9 +37,9 @@ def read_probe(run: Run, version: int | None = None) -> Probe | None:
     A version that is not yet evaluated has no row, and a power loss may damage the last rows.
     """
     try:
-        clips = safetensors.numpy.load_file(run.path / PROBE_CLIPS_FILE)["clips"]
-        lines = (run.path / PROBE_LOGITS_FILE).read_bytes().splitlines()[:0:-1]
-    except (OSError, KeyError, safetensors.SafetensorError):
+        clips = safetensors.numpy.load(run.read_file(PROBE_CLIPS_FILE))["clips"]
+        lines = run.read_file(PROBE_LOGITS_FILE).splitlines()[:0:-1]
+    except (InputError, OSError, KeyError, safetensors.SafetensorError):
         return None
     prefix = f"{version},".encode()
     for line in sorted(lines, key=lambda line: not line.startswith(prefix)):

@@ -5,6 +5,7 @@ import csv
 import io
 import itertools
 import json
+import logging
 import numbers
 import os
 import tomllib
@@ -63,6 +64,7 @@ from orbitsplit.records.layout import (
 )
 from orbitsplit.records.log import FrameBatch, chain_rows, read_frames, read_synced_frames
 from orbitsplit.records.node_table import NodeTable
+from orbitsplit.records.record_reader import DamagedRecordError, read_record, strip_checksum
 from orbitsplit.records.scheduled_rounds import DriverRow, resolve_schedules
 from orbitsplit.records.watermark import Watermark, read_final_watermark, read_watermark
 from orbitsplit.units import to_seconds
@@ -76,12 +78,21 @@ if TYPE_CHECKING:
 COMPLETE_STATUSES = ("finished", "target_not_reached")
 LogReader = Callable[[], Iterator[FrameBatch]]
 
+_logger = logging.getLogger(__name__)
+
 
 class Run:
-    """One job's directory. `summary`, `status`, `metrics` and the logs are read on every use."""
+    """One job's directory. `summary`, `status`, `metrics` and the logs are read on every use.
 
-    def __init__(self, path: Path) -> None:
+    A read raises InputError if its file differs from its checksum. A judge of the records, which
+    reports such files itself, passes `is_checked=False`.
+    """
+
+    _is_checked = True  # also in a subclass with its own constructor
+
+    def __init__(self, path: Path, is_checked: bool = True) -> None:
         self.path = path
+        self._is_checked = is_checked
 
     def __repr__(self) -> str:
         return f"Run({str(self.path)!r})"
@@ -92,7 +103,7 @@ class Run:
     @cached_property
     def info(self) -> dict[str, Any]:
         """The content of `run.json`: the facts that are fixed before the job starts."""
-        return _read_json(self.path / RUN_FILE)
+        return self._read_json(RUN_FILE)
 
     @property
     def initial_format_version(self) -> int | None:
@@ -129,13 +140,10 @@ class Run:
     @cached_property
     def stored_settings(self) -> dict[str, Any]:
         """The content of `scenario.toml`."""
-        path = self.path / SCENARIO_FILE
-        try:
-            if settings := tomllib.loads(path.read_text(encoding="utf-8")):
+        with _name_errors(self.path / SCENARIO_FILE):
+            if settings := tomllib.loads(self.read_file(SCENARIO_FILE).decode()):
                 return settings
             raise ValueError("it has no setting")
-        except (OSError, ValueError) as error:
-            raise InputError(f"{path}: {error}") from error
 
     @cached_property
     def node_table(self) -> NodeTable:
@@ -151,15 +159,18 @@ class Run:
     @property
     def summary(self) -> dict[str, Any] | None:
         """The content of `summary.json`, or None until the job has ended."""
-        path = self.path / SUMMARY_FILE
-        return _read_json(path) if path.exists() else None
+        return self._read_json(SUMMARY_FILE) if (self.path / SUMMARY_FILE).exists() else None
 
     @property
     def status(self) -> dict[str, Any] | None:
-        """The content of `status.json`, or None if it is absent or a power loss has damaged it."""
+        """The content of `status.json`, or None if it is absent or damaged, as by a power loss."""
         try:
-            return msgspec.json.decode((self.path / STATUS_FILE).read_bytes(), type=dict[str, Any])
-        except (OSError, msgspec.DecodeError):
+            return msgspec.json.decode(self.read_file(STATUS_FILE), type=dict[str, Any])
+        except OSError:
+            return None
+        except (DamagedRecordError, msgspec.DecodeError, UnicodeDecodeError):
+            if self._is_checked and (self.path / SUMMARY_FILE).exists():  # No job writes it again.
+                _logger.warning("%s is damaged, and is ignored", self.path / STATUS_FILE)
             return None
 
     @property
@@ -199,14 +210,17 @@ class Run:
                     is_drain = is_drain_version(row, self.settings["stop"], target_version)
                     row["is_drain"] = int(is_drain)
                 yield row
+        except DamagedRecordError:
+            raise
         except (OSError, ValueError, csv.Error) as error:
             raise InputError(f"{self.path / METRICS_FILE}: {error}") from error
 
     def _read_metric_lines(self) -> bytes:
-        path = self.path / METRICS_FILE
-        if not path.is_file():  # A link to a device could be read without end.
+        if not (
+            self.path / METRICS_FILE
+        ).is_file():  # A link to a device could be read without end.
             return b""
-        data = path.read_bytes().partition(b"\0")[0]  # zeroed by a power loss
+        data = self.read_file(METRICS_FILE).partition(b"\0")[0]  # zeroed by a power loss
         return data.rpartition(b"\n")[0]
 
     @cached_property
@@ -216,7 +230,7 @@ class Run:
 
     def iterate_manifests(self) -> Iterator[dict[str, Any]]:
         """Yield them in version order, without keeping them in memory."""
-        return map(_read_json, self.list_manifest_paths())
+        return map(self._read_manifest_file, self.list_manifest_paths())
 
     def list_manifest_paths(self) -> list[Path]:
         paths = (
@@ -258,7 +272,9 @@ class Run:
         times_s = {number: to_seconds(row.time_us) for number, row in self.read_adoptions().items()}
         paths = {int(path.stem): path for path in self.list_manifest_paths()}
         return {
-            number: times_s[number] if number in times_s else _read_json(path)["time_s"]
+            number: times_s[number]
+            if number in times_s
+            else self._read_manifest_file(path)["time_s"]
             for number, path in paths.items()
         }
 
@@ -309,7 +325,9 @@ class Run:
             last_number = int(manifest_paths[-1].stem)
             raise InputError(f"{path}: no version {number}; the run's last is {last_number}")
         try:
-            tensors = omit_broadcast(safetensors.numpy.load(path.read_bytes()))
+            tensors = omit_broadcast(
+                safetensors.numpy.load(self.read_file(f"{VERSION_DIRECTORY}/{path.name}"))
+            )
         except (OSError, safetensors.SafetensorError) as error:
             raise InputError(f"{path}: cannot load version {number}: {error}") from error
         return tensors if relay is None else tensors | self.load_local_tensors(number, relay)
@@ -327,13 +345,14 @@ class Run:
         return read_local_tensors(self.path, range(1, number + 1), [relay]).get(relay, {})
 
     def read_manifest(self, number: int) -> dict[str, Any]:
-        return _read_json(self.get_version_path(number).with_suffix(".json"))
+        return self._read_manifest_file(self.get_version_path(number).with_suffix(".json"))
 
     def has_intact_version(self, number: int) -> bool:
         """Return whether the manifest of version `number` is readable, and has its file's digest."""
         path = self.get_version_path(number)
         with contextlib.suppress(InputError, OSError):
-            return path.is_file() and hash_file(path) == self.read_manifest(number).get("digest")
+            digest = Run(self.path, is_checked=False).read_manifest(number).get("digest")
+            return path.is_file() and hash_file(path) == digest
         return False
 
     def load_model(
@@ -353,6 +372,22 @@ class Run:
         from orbitsplit.inference.loading import load_preprocessing
 
         return load_preprocessing(self)
+
+    def read_file(self, name: str) -> bytes:
+        """Return the content of the run's file `name`, without an embedded checksum."""
+        if self._is_checked:
+            return read_record(self.path, name)
+        content = (self.path / name).read_bytes()
+        return strip_checksum(content) or content
+
+    def _read_json(self, name: str) -> dict[str, Any]:
+        with _name_errors(self.path / name):
+            if isinstance(content := json.loads(self.read_file(name)), dict):
+                return content
+            raise ValueError(f"expected a JSON object, not {type(content).__name__}")
+
+    def _read_manifest_file(self, path: Path) -> dict[str, Any]:
+        return self._read_json(f"{VERSION_DIRECTORY}/{path.name}")
 
     def _read_logs(self, pattern: str) -> Iterator[Row]:
         logs = (read_log() for read_log in self.list_logs(pattern))
@@ -413,7 +448,14 @@ def convert_version(version: object, parameter_name: str) -> int:
 
 def load_run(path: str | os.PathLike[str]) -> Run:
     """Open the run directory at `path`. Raise InputError for any other directory or format."""
-    run = Run(Path(path))
+    run = Run(open_unchecked_run(path).path)
+    _ = run.info  # A damaged run.json is refused here, and not at its first use.
+    return run
+
+
+def open_unchecked_run(path: str | os.PathLike[str]) -> Run:
+    """Like `load_run`, for a reader that reports the damaged files itself."""
+    run = Run(Path(path), is_checked=False)
     info_path = run.path / RUN_FILE
     if not info_path.is_file():
         raise InputError(f"{run.path} is not a run directory: {_explain_missing_run(run.path)}")
@@ -461,27 +503,37 @@ def list_defined_job_directories(sweep_directory: Path) -> list[Path]:
     """Return the directories, present or not, of the jobs in `sweep.json`, or all without that file."""
     if not (path := sweep_directory / SWEEP_FILE).exists():
         return list_job_directories(sweep_directory)
-    if not isinstance(jobs := _read_json(path).get("jobs"), dict):
+    if not isinstance(jobs := Run(sweep_directory)._read_json(SWEEP_FILE).get("jobs"), dict):
         raise InputError(f"{path}: jobs must be an object, not {jobs!r}")
     return [sweep_directory / JOB_DIRECTORY / name for name in sorted(jobs)]
 
 
 def read_complete_summary(run: Run) -> dict[str, Any]:
-    """Return {} unless the job is complete. A power loss can have truncated the file."""
-    with contextlib.suppress(InputError):
-        if (summary := run.summary) and summary.get("status") in COMPLETE_STATUSES:
-            return summary
-    return {}
+    """Return {} unless the job is complete. Raise DamagedRecordError if its summary was changed.
 
-
-def _read_json(path: Path) -> dict[str, Any]:
+    A file that is no JSON object has no value to mistrust, and a resume writes it again.
+    """
     try:
-        content = json.loads(path.read_bytes())
+        summary = run.summary or {}
+    except DamagedRecordError:
+        try:
+            Run(run.path, is_checked=False).summary  # noqa: B018
+        except InputError:
+            return {}
+        raise
+    except InputError:
+        return {}
+    return summary if summary.get("status") in COMPLETE_STATUSES else {}
+
+
+@contextlib.contextmanager
+def _name_errors(path: Path) -> Iterator[None]:
+    try:
+        yield
+    except DamagedRecordError:
+        raise
     except (OSError, ValueError) as error:
         raise InputError(f"{path}: {error}") from error
-    if not isinstance(content, dict):
-        raise InputError(f"{path}: expected a JSON object, not {type(content).__name__}")
-    return content
 
 
 def parse_cell(cell: object) -> object:

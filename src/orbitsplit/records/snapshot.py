@@ -16,14 +16,14 @@ Result = TypeVar("Result")
 class RunSnapshot(Run):
     """Its results and its versions are fixed. The logs are read later, so they hold their causes."""
 
-    def __init__(self, path: Path) -> None:
-        super().__init__(path)
+    def __init__(self, path: Path, is_checked: bool = True) -> None:
+        super().__init__(path, is_checked)
         self._values: dict[str, Any] = {}
         for name in ("summary", "status"):  # Each is written after what follows it here.
             with contextlib.suppress(InputError):  # Its first use raises this again.
                 self._get_value(name)
         self._metric_lines: bytes | None = None  # Parsed, they take ten times the memory.
-        with contextlib.suppress(OSError):  # Likewise.
+        with contextlib.suppress(OSError, InputError):  # Likewise.
             self._read_metric_lines()
         self._manifest_paths = super().list_manifest_paths()
 

@@ -17,6 +17,7 @@ from pathlib import Path
 from orbitsplit.errors import InputError
 from orbitsplit.records.files import write_atomically
 from orbitsplit.records.layout import JOB_DIRECTORY, SNAPSHOT_INPUT_LOG, SNAPSHOT_LISTING_FILE
+from orbitsplit.records.record_reader import DamagedRecordError, embed_checksum, read_record
 from orbitsplit.user_code.external_files import (
     HOST_SEPARATOR,
     OUTPUT,
@@ -59,7 +60,9 @@ class ExternalState:
         }
         if snapshot.external:
             write_atomically(
-                run_directory / SNAPSHOT_LISTING_FILE, encode_json(listings), sync=True
+                run_directory / SNAPSHOT_LISTING_FILE,
+                embed_checksum(encode_json(listings)),
+                sync=True,
             )
 
     def list_changes(
@@ -142,16 +145,18 @@ def _read_listings(run_directory: Path) -> Listings:
     """A job of format 6 or earlier has none."""
     path = run_directory / SNAPSHOT_LISTING_FILE
     try:
-        return dict(json.loads(path.read_bytes()))
+        return dict(json.loads(read_record(run_directory, SNAPSHOT_LISTING_FILE)))
     except FileNotFoundError:
         return {}
+    except DamagedRecordError:
+        raise
     except (OSError, ValueError) as error:
         raise InputError(f"{path}: {error}") from error
 
 
 def _read_outputs(log_path: Path) -> set[str]:
     with contextlib.suppress(OSError):
-        lines = decode_inputs(log_path.read_bytes())
+        lines = decode_inputs(log_path.read_bytes(), log_path)
         return select_outputs({key: value for _, row in lines for key, value in row.items()})
     return set()
 

@@ -25,6 +25,13 @@ from orbitsplit.records.files import (
 )
 from orbitsplit.records.layout import SNAPSHOT_INPUT_LOG, SNAPSHOT_MANIFEST_FILE, SNAPSHOT_STORE
 from orbitsplit.records.permissions import OWNER_ACCESS, Access, create_file, read_access
+from orbitsplit.records.record_reader import (
+    MISMATCH_TEXT,
+    DamagedRecordError,
+    embed_checksum,
+    read_record,
+    strip_checksum,
+)
 
 STORE_KIND = "store"  # of the `PrivateDirectory` with all bytes of a command's snapshots
 LISTED = "listed"  # in place of a SHA-256, for an input that is a directory
@@ -102,9 +109,13 @@ def read_snapshot(run_directory: Path) -> Snapshot | None:
     """Return None for a job without a factory, or of format 4 or earlier."""
     path = run_directory / SNAPSHOT_MANIFEST_FILE
     try:
-        return msgspec.convert(json.loads(path.read_bytes()), Snapshot)
+        return msgspec.convert(
+            json.loads(read_record(run_directory, SNAPSHOT_MANIFEST_FILE)), Snapshot
+        )
     except (FileNotFoundError, NotADirectoryError):
         return None
+    except DamagedRecordError:
+        raise
     except (OSError, ValueError, msgspec.ValidationError) as error:
         raise InputError(f"{path}: {error}") from error
 
@@ -117,16 +128,26 @@ def write_snapshot(
     sync_directory(run_directory)
     unshare_files([run_directory / SNAPSHOT_INPUT_LOG])
     record_inputs(run_directory, snapshot.record_id, inputs, stores)
-    write_atomically(run_directory / SNAPSHOT_MANIFEST_FILE, encode_json(snapshot), sync=True)
+    write_atomically(
+        run_directory / SNAPSHOT_MANIFEST_FILE, embed_checksum(encode_json(snapshot)), sync=True
+    )
 
 
 def encode_inputs(record_id: str, inputs: Mapping[str, str]) -> bytes:
     """Return a line of the log. It begins with its separator, in case a kill truncated the last."""
-    return b"\n" + encode_json({"record_id": record_id, "sha256": dict(inputs)})
+    return b"\n" + embed_checksum(encode_json({"record_id": record_id, "sha256": dict(inputs)}))
 
 
-def decode_inputs(content: bytes) -> Iterator[tuple[str, dict[str, str]]]:
-    for line in content.splitlines():
+def decode_inputs(
+    content: bytes, path: Path | str = SNAPSHOT_INPUT_LOG
+) -> Iterator[tuple[str, dict[str, str]]]:
+    """Omit a truncated line, which lacks its closing braces. Raise InputError for a changed one."""
+    for number, line in enumerate(content.splitlines(), 1):
+        is_damaged = strip_checksum(line) is None or not line.startswith(b'{"')
+        if is_damaged and b"}" in line[-2:]:
+            raise DamagedRecordError(
+                f"line {number} of {path} {MISMATCH_TEXT}. Restore it from a copy"
+            )
         with contextlib.suppress(ValueError, KeyError, TypeError):
             row = json.loads(line)
             yield row["record_id"], row["sha256"]
@@ -141,7 +162,7 @@ def read_inputs(run_directory: Path, record_id: str) -> dict[str, str]:
 def read_input_log(path: Path, record_id: str) -> dict[str, str]:
     inputs: dict[str, str] = {}
     with contextlib.suppress(FileNotFoundError):
-        for row_id, row in decode_inputs(path.read_bytes()):
+        for row_id, row in decode_inputs(path.read_bytes(), path):
             inputs |= row if row_id == record_id else {}
     return inputs
 

@@ -11,6 +11,7 @@ from tests.experiment.report.test_interaction import (
     open_map,
     read_contacts_in_view,
 )
+from tests.record_edits import read_embedded_json
 
 from orbitsplit import load_run
 from orbitsplit.experiment.analysis.report import write_report
@@ -63,7 +64,7 @@ def test_report_counts_the_violations_that_it_omits():
 
 def test_live_page_has_the_version_and_time_of_its_recall(copy_job):
     directory = copy_job("unreachable")
-    status = json.loads((directory / "status.json").read_text())
+    status = read_embedded_json(directory / "status.json")
     (directory / "status.json").write_text(json.dumps(status | {"version": 9, "time_s": 9e4}))
     facts, row = build_live_page(directory, None).facts, load_run(directory).metrics[2]
     assert facts["Version"].text == "2"

@@ -49,6 +49,7 @@ from orbitsplit.experiment.job.continuation.backup import release_rewound_record
 from orbitsplit.experiment.job.continuation.inspection import (
     check_resolved_inputs,
     find_model_difference,
+    has_lost_run_checksum,
 )
 from orbitsplit.experiment.job.continuation.replay import (
     ForkError,
@@ -91,6 +92,7 @@ from orbitsplit.records.checksums import (
 from orbitsplit.records.clock import ClockWriter
 from orbitsplit.records.events import ColdStarted, FaultFired, Row, TrainingStopped
 from orbitsplit.records.files import (
+    hash_file,
     sync_directory,
     sync_parent,
     write_atomically,
@@ -119,7 +121,8 @@ from orbitsplit.records.log import LogWriter, read_rows
 from orbitsplit.records.machine import summarize_machine_record
 from orbitsplit.records.member_values import group_members, require_agreement
 from orbitsplit.records.ownership import remove_own_entries
-from orbitsplit.records.run import Run
+from orbitsplit.records.record_reader import embed_checksum
+from orbitsplit.records.run import COMPLETE_STATUSES, Run
 from orbitsplit.scenario import Scenario
 from orbitsplit.simulation.backend import Backend
 from orbitsplit.simulation.checkpoint import restore_simulation
@@ -184,6 +187,8 @@ def check_stored_job(world: World, directory: Path, resume: bool) -> None:
     """Raise InputError unless the job can continue with `world`. Create its subdirectories."""
     if resume:  # The launcher's check may have run on another machine.
         check_resolved_inputs(world, directory)
+        if has_lost_run_checksum(directory):  # That check has found it equal to a new one.
+            append_checksums(directory, {RUN_FILE: hash_file(directory / RUN_FILE)})
     if resume and (difference := find_model_difference(world, directory)):  # since the launch
         raise ChangedJobError(f"the model has changed: {difference}")
     _create_directories(world, directory)
@@ -702,7 +707,13 @@ class JobCoordinator:
         if self._replay:
             status["version"] = version = max(self._replay.version_count - 1, 0)
             status["waiting_for"] = f"the replay to pass version {version}"
-        write_volatile(self._directory / STATUS_FILE, msgspec.json.encode(status))
+        content, has_ended = (
+            msgspec.json.encode(status),
+            self._state in (*COMPLETE_STATUSES, "failed"),
+        )
+        write_volatile(
+            self._directory / STATUS_FILE, embed_checksum(content) if has_ended else content
+        )
 
 
 def _create_directories(world: World, run_directory: Path) -> None:

@@ -3,7 +3,7 @@
 import os
 from pathlib import Path
 
-from orbitsplit.errors import RestartError
+from orbitsplit.errors import JobError, RestartError
 from orbitsplit.experiment.job.summary import record_arrivals
 from orbitsplit.records import layout
 from orbitsplit.records.checksums import (
@@ -15,6 +15,7 @@ from orbitsplit.records.checksums import (
 )
 from orbitsplit.records.disk_reader import DISK_FILE
 from orbitsplit.records.log import measure_valid_frames
+from orbitsplit.records.record_reader import MISMATCH_TEXT
 from orbitsplit.simulation.world import World
 
 # Every attempt writes these from their beginning.
@@ -48,7 +49,8 @@ def check_final_records(
 ) -> dict[str, str]:
     """Return the checksums of all files. Raise RestartError if another attempt can repair one.
 
-    Any other damaged file keeps its writer's checksum or gets `DAMAGED`, so it replaces no intact copy.
+    Raise JobError for run.json, on which every result depends. Any other damaged file keeps its
+    writer's checksum, or gets `DAMAGED` if it has lost that, so it replaces no intact copy.
     """
     node_table = world.node_table
     disks = (
@@ -59,19 +61,12 @@ def check_final_records(
     prefixes = (*_REWRITTEN_PREFIXES, *(_REPLAYED_PREFIXES if is_replayable else ()))
     damaged_names = (name for name, digest in checksums.items() if digest == DAMAGED)
     if not (names := [name for name in damaged_names if name.startswith(prefixes)]):
+        if checksums.get(layout.RUN_FILE) == DAMAGED:
+            raise JobError(f"{layout.RUN_FILE} {MISMATCH_TEXT} in {layout.CHECKSUM_FILE}")
         recorded = read_checksums(run_directory)
-        # A file that has lost its line gets none: a hash from the disk would vouch for any damage.
-        return {
-            name: recorded.get(name, digest)
-            for name, digest in checksums.items()
-            if name in recorded or not (digest == DAMAGED and _is_whole_file(run_directory / name))
-        }
+        return {name: recorded.get(name, digest) for name, digest in checksums.items()}
     # A replay cannot read past a damaged frame, but it writes the rows that a short log lacks.
     for path in (run_directory / name for name in names if name.endswith(".log")):
         if path.exists():
             os.truncate(path, measure_valid_frames(path.read_bytes()))
     raise RestartError(f"{names[0]} was damaged or deleted while the job ran")
-
-
-def _is_whole_file(path: Path) -> bool:
-    return path.suffix in (".json", ".safetensors") and path.is_file()

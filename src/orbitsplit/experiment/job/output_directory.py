@@ -51,6 +51,7 @@ from orbitsplit.records.ownership import (
     remove_own_entries,
 )
 from orbitsplit.records.permissions import copy_file, permit_group_writes
+from orbitsplit.records.record_reader import DamagedRecordError, embed_checksum, read_record
 from orbitsplit.scenario import Scenario, format_scenario
 from orbitsplit.scenario.files import is_utf8_text
 
@@ -279,7 +280,7 @@ def initialize_run_directory(
 def write_settings(directory: Path, scenario: Scenario, inputs: Mapping[str, str]) -> None:
     if not (directory / INPUTS_FILE).exists():  # `rm -r RUN/*` leaves the hidden files.
         (directory / RUN_ID_FILE).unlink(missing_ok=True)
-    write_json(directory / INPUTS_FILE, inputs)
+    write_checked_json(directory / INPUTS_FILE, inputs)
     write_scenario(directory, scenario)
 
 
@@ -323,23 +324,38 @@ def list_report_names() -> list[str]:
 
 
 def write_scenario(directory: Path, scenario: Scenario, sync: bool = True) -> None:
-    write_atomically(directory / SCENARIO_FILE, format_scenario(scenario).encode(), sync)
+    write_atomically(
+        directory / SCENARIO_FILE, embed_checksum(format_scenario(scenario).encode()), sync
+    )
 
 
 def read_json(path: Path, content_type: type[Content]) -> Content:
+    """Raise InputError if the file is unreadable, has another type, or differs from its checksum."""
     try:
-        return msgspec.convert(json.loads(path.read_bytes()), content_type)
+        return msgspec.convert(json.loads(read_record(path.parent, path.name)), content_type)
+    except DamagedRecordError:
+        raise
     except (OSError, ValueError, msgspec.ValidationError) as error:
         raise InputError(f"{path}: {error}") from error
 
 
 def write_json(path: Path, content: object) -> None:
-    write_atomically(path, json.dumps(content, indent=2, default=str).encode() + b"\n", sync=True)
+    write_atomically(path, _format_json(content), sync=True)
+
+
+def write_checked_json(path: Path, content: Mapping[str, object]) -> None:
+    """Write a file that a command will read again, with an embedded checksum."""
+    write_atomically(path, embed_checksum(_format_json(content)), sync=True)
+
+
+def _format_json(content: object) -> bytes:
+    return json.dumps(content, indent=2, default=str).encode() + b"\n"
 
 
 def _has_keys(path: Path, *keys: str) -> bool:
-    with contextlib.suppress(InputError):
-        return read_json(path, dict[str, object]).keys() >= set(keys)
+    """A damaged file still shows that the directory is a run's."""
+    with contextlib.suppress(OSError, ValueError, AttributeError):
+        return bool(json.loads(path.read_bytes()).keys() >= set(keys))
     return False
 
 

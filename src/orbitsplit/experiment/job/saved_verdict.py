@@ -26,6 +26,7 @@ from orbitsplit.records.layout import (
     VERDICT_FILE,
 )
 from orbitsplit.records.ownership import list_entries
+from orbitsplit.records.record_reader import MISMATCH_TEXT, read_record
 from orbitsplit.threads import map_file_names
 
 if TYPE_CHECKING:
@@ -56,8 +57,8 @@ def save_verdict(
 ) -> bool:
     """Verify the run, and write the verdict with the digest of what was judged.
 
-    Return whether it has one. A verdict for which the job's own code was not available gets no
-    digest, so it is never reused.
+    Return whether it has one. A verdict for which the job's own code was not available, or that names a
+    changed file, gets no digest, so it is never reused.
     """
     from orbitsplit.verify import verify_run
     from orbitsplit.verify.audit import UNLOADED_CODE_OMISSION
@@ -65,7 +66,10 @@ def save_verdict(
     digest = compute_evidence_digest(run_directory)  # First: a concurrent change invalidates it.
     verdict = create_verdict() if create_verdict else verify_run(run_directory)
     omissions = [omission for check in verdict.checks for omission in check.omissions]
-    is_final = not any(omission.startswith(UNLOADED_CODE_OMISSION) for omission in omissions)
+    is_final = not any(
+        omission.startswith(UNLOADED_CODE_OMISSION) or MISMATCH_TEXT in omission
+        for omission in omissions
+    )
     content = verdict.to_dict() | {DIGEST_KEY: digest if is_final else None}
     write_json(run_directory / VERDICT_FILE, content | {CHECKSUM_KEY: _hash_content(content)})
     return is_final
@@ -120,10 +124,10 @@ def _hash_content(content: dict[str, Any]) -> str:
 
 def _hash_record(run_directory: Path, name: str, known_digests: KnownDigests) -> bytes:
     """Return no bytes for an unreadable file, which the checker judges."""
-    with contextlib.suppress(OSError):
+    with contextlib.suppress(InputError, OSError):
         path = run_directory / name
         if name == SCENARIO_FILE:
-            return hashlib.sha256(_PATH_SETTING.sub(b"", path.read_bytes())).digest()
+            return hashlib.sha256(_PATH_SETTING.sub(b"", read_record(run_directory, name))).digest()
         return bytes.fromhex(hash_unless_known(path, known_digests.get(name)))
     return b""
 

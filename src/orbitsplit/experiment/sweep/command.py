@@ -17,7 +17,7 @@ from orbitsplit.experiment.job.output_directory import (
     remove_report,
     remove_temporary_files,
     resolve_output_path,
-    write_json,
+    write_checked_json,
 )
 from orbitsplit.experiment.store import open_store
 from orbitsplit.experiment.sweep.job_reuse import (
@@ -172,7 +172,7 @@ def run_sweep(
             jobs, requested_names, record.list_swept_inputs()
         )
         record.jobs = {job.name: JobRecord(job.settings, job.inputs) for job in jobs}
-        write_json(directory / SWEEP_FILE, msgspec.to_builtins(record))
+        write_checked_json(directory / SWEEP_FILE, msgspec.to_builtins(record))
         if is_renamed:  # The scheduler has the former names.
             stack.close()
             return run_sweep(
@@ -192,7 +192,7 @@ def run_sweep(
         def record_platform(platform: Platform | None) -> None:
             if platform != record.platform:
                 record.platform = platform
-                write_json(directory / SWEEP_FILE, msgspec.to_builtins(record))
+                write_checked_json(directory / SWEEP_FILE, msgspec.to_builtins(record))
 
         stack.enter_context(table.record_interruption())
         figure_directory = directory if report and not originals else None

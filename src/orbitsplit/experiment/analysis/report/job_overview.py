@@ -155,7 +155,7 @@ def build_overview_page(
             *(table for table in tables if table.rows),
             *build_event_tables(run, job.commit_times_s),
         ],
-        listings={"Resolved scenario": (run.path / SCENARIO_FILE).read_text(encoding="utf-8")},
+        listings={"Resolved scenario": run.read_file(SCENARIO_FILE).decode()},
         parent=find_sweep_link(run),
         notices=list_job_notices(run, job.summary) + describe_local_tensors(run.info),
     )

@@ -96,7 +96,7 @@ def build_job_page(run: Run, verdict: Verdict) -> Page:
             *(table for table in tables if table.rows),
         ],
         listings={
-            "Resolved scenario": (run.path / SCENARIO_FILE).read_text(encoding="utf-8"),
+            "Resolved scenario": run.read_file(SCENARIO_FILE).decode(),
             "Provenance": json.dumps(run.info.get("provenance"), indent=2, ensure_ascii=False),
         },
         parent=find_sweep_link(run),

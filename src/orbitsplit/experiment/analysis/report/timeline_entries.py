@@ -13,6 +13,7 @@ from orbitsplit.experiment.job.takeovers import list_terms
 from orbitsplit.records import events
 from orbitsplit.records.layout import CONTACTS_FILE
 from orbitsplit.records.readers import count_readers, map_in_readers
+from orbitsplit.records.record_reader import check_records
 from orbitsplit.records.run import Run
 from orbitsplit.units import to_seconds
 from orbitsplit.verify.contact_table import ContactTable
@@ -50,6 +51,7 @@ def _iterate_passes(run: Run) -> Iterator[TimelineEntry]:
     path = run.path / CONTACTS_FILE
     if not path.exists():
         return
+    check_records(run.path, CONTACTS_FILE)
     reader_count, region_index = count_readers(run), np.array(run.info["relay_regions"], np.int64)
     table = ContactTable(path, run.node_table, reader_count)
 

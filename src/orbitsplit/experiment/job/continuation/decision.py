@@ -84,6 +84,11 @@ def decide_continuation(
     # A sweep's job that has no result yet may be corrected.
     has_result = is_complete if stored.summary else stored.has_complete_summary
     is_replaceable = request.is_in_sweep and not has_result
+    if stored.damage:
+        if is_replaceable:
+            return Continuation("start")
+        cause, _, remedy = stored.damage.rpartition(". ")
+        return Refusal(f"has a damaged file: {cause}", remedy)
     if stored.inputs is None:
         if is_replaceable or not (is_complete or stored.has_begun):
             return Continuation("start")
@@ -95,6 +100,8 @@ def decide_continuation(
         if is_replaceable:
             return Continuation("start")
         reason = f"was started with other settings or input files: {conflicts}"
+        if stored.scenario_damage:  # A fork's earlier settings come from that file.
+            reason += f"; also, {stored.scenario_damage.rpartition('. ')[0]}"
         if request.file_differences and stored.has_snapshot:
             return Refusal(reason, "Restore them, continue with the stored ones (--use-snapshot)")
         return Refusal(reason)

@@ -1,13 +1,15 @@
 """Compares a stored job with the world of the request, in a task's process. It writes nothing."""
 
+import json
 import math
 from pathlib import Path
 
+import msgspec
 import numpy as np
 
 from orbitsplit.backends.recovery import list_satellite_disks
 from orbitsplit.data.split_samples import check_samples, sample_splits
-from orbitsplit.errors import ChangedJobError, JobError
+from orbitsplit.errors import ChangedJobError, InputError, JobError
 from orbitsplit.experiment.job.checkpoint_store import CheckpointStore
 from orbitsplit.experiment.job.continuation.checkpoint_copy import count_copied_versions
 from orbitsplit.experiment.job.continuation.decision import Inspection
@@ -21,8 +23,9 @@ from orbitsplit.experiment.job.continuation.stored_job import read_stored_job
 from orbitsplit.experiment.job.migration.disks import find_migration_obstacle
 from orbitsplit.experiment.job.resolved_inputs import find_input_difference
 from orbitsplit.experiment.job.summary import describe_run
-from orbitsplit.records.checksums import describe_changed_files
+from orbitsplit.records.checksums import FIRST_FORMAT, read_checksums
 from orbitsplit.records.layout import (
+    CHECKSUM_FILE,
     EVENT_LOG,
     NODE_DIRECTORY,
     READER_LOG,
@@ -57,12 +60,26 @@ def check_resolved_inputs(world: World, run_directory: Path) -> None:
         return
     if world.scenario.data.factory:
         check_samples(sample_splits(world.dataset), stored)
-    if difference := find_input_difference(stored, describe_run(world)):
-        difference = "; ".join([difference, *describe_changed_files(run_directory)])
+    if difference := find_input_difference(stored, current := describe_run(world)):
         raise ChangedJobError(
             f"{run_directory}: the job's input files now give other values than at its start: "
             f"{difference}. Continue it with its own release and libraries"
         )
+    if has_lost_run_checksum(run_directory) and stored != json.loads(msgspec.json.encode(current)):
+        raise InputError(
+            f"{run_directory / RUN_FILE} has lost its line in {CHECKSUM_FILE}, and this build "
+            f"writes another one. If it is intact, run `sha256sum {RUN_FILE} >> {CHECKSUM_FILE}` "
+            "in its directory"
+        )
+
+
+def has_lost_run_checksum(run_directory: Path) -> bool:
+    """Return whether run.json lacks the line that its format gave it."""
+    return (
+        (run_directory / RUN_FILE).exists()
+        and Run(run_directory).format_history.initial_format >= FIRST_FORMAT
+        and RUN_FILE not in read_checksums(run_directory)
+    )
 
 
 def find_model_difference(world: World, run_directory: Path) -> str:

@@ -11,10 +11,10 @@ from typing import Any
 import msgspec
 
 from orbitsplit.errors import InputError
-from orbitsplit.experiment.job.output_directory import read_json, write_json
+from orbitsplit.experiment.job.output_directory import read_json, write_checked_json
 from orbitsplit.records.checksums import ignore_absence
 from orbitsplit.records.events import BATTERIES_DEPLETED, TrainingStopped
-from orbitsplit.records.layout import REWIND_FILE, RUN_FILE
+from orbitsplit.records.layout import INPUTS_FILE, REWIND_FILE, RUN_FILE
 from orbitsplit.records.run import Run
 from orbitsplit.units import to_microseconds, to_seconds
 
@@ -37,7 +37,7 @@ def read_source_info(run_directory: Path) -> dict[str, Any]:
 
 
 def write_rewind(run_directory: Path, rewind: Rewind) -> None:
-    write_json(run_directory / REWIND_FILE, msgspec.to_builtins(rewind))
+    write_checked_json(run_directory / REWIND_FILE, msgspec.to_builtins(rewind))
 
 
 def find_stop(run: Run) -> TrainingStopped | None:
@@ -48,8 +48,10 @@ def request_extension(run_directory: Path) -> None:
     """Have the job discard its drain, if it has begun one."""
     run = Run(run_directory)
     if (stop := find_stop(run)) and read_rewind(run_directory) is None:
+        # The user may have raised the limit in scenario.toml.
+        inputs = read_json(run_directory / INPUTS_FILE, dict[str, str])
         is_at_limit = stop.reason == "max_time" and (
-            to_seconds(stop.time_us) <= run.settings["stop"].get("max_time_s", 0)
+            to_seconds(stop.time_us) <= float(inputs.get("stop.max_time_s", 0))
         )
         is_kept = is_at_limit or stop.reason == BATTERIES_DEPLETED
         write_rewind(run_directory, Rewind(stop.time_us, keeps_version_at_time=is_kept))
@@ -61,8 +63,8 @@ def read_kept_commit_times_us(run: Run, rewind: Rewind | None) -> dict[int, int]
     A version that the reader has logged counts even if its files have been deleted.
     """
     times_us = {number: row.time_us for number, row in run.read_adoptions().items()}
-    for manifest in run.manifests:
-        times_us.setdefault(manifest["version"], to_microseconds(manifest["time_s"]))
+    for number in sorted({int(path.stem) for path in run.list_manifest_paths()} - times_us.keys()):
+        times_us[number] = to_microseconds(run.read_manifest(number)["time_s"])
     return {
         number: time_us
         for number, time_us in times_us.items()

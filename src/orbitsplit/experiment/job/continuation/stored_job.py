@@ -17,14 +17,17 @@ from orbitsplit.experiment.job.inputs import LIMIT_KEYS, flatten_table, is_repor
 from orbitsplit.experiment.job.migration.settings import read_recorded_inputs
 from orbitsplit.experiment.job.output_directory import list_sweep_directories, read_json
 from orbitsplit.records import layout
+from orbitsplit.records.checksums import ignore_absence
 from orbitsplit.records.clock import find_clock
 from orbitsplit.records.files import LAST_RULE_FORMAT
 from orbitsplit.records.ownership import list_entries
+from orbitsplit.records.record_reader import DamagedRecordError, check_records
 from orbitsplit.records.run import Run, check_format_version, read_complete_summary
 from orbitsplit.records.watermark import Watermark, fit_watermark
 from orbitsplit.units import to_seconds
 
 _START_NAMES = (layout.RUN_FILE, layout.REWIND_FILE, layout.CHECKPOINT_COPY_DIRECTORY)
+_KEPT_NAMES = (layout.RUN_FILE, layout.INPUTS_FILE, layout.MACHINE_FILE)
 
 
 @dataclass(frozen=True)
@@ -33,6 +36,8 @@ class StoredJob:
 
     inputs: Mapping[str, str] | None = None
     inputs_error: str = ""  # why inputs.json is unreadable
+    damage: str = ""  # names a changed file that no replay writes again, and the remedy
+    scenario_damage: str = ""  # likewise for scenario.toml, which a continuation replaces
     # scenario.toml has other limits, paths or [energy] than inputs.json
     has_stale_scenario: bool = False
     has_begun: bool = False  # it has records from which a replay can start
@@ -60,14 +65,25 @@ def read_stored_job(directory: Path) -> StoredJob:
     if not directory.is_dir():
         return StoredJob()
     run, inputs, inputs_error = _ContinuedRun(directory), None, ""
-    if (format_version := _read_format_version(run)) is not None:
+    if (format_version := _read_format_version(directory)) is not None:
         check_format_version(directory / layout.RUN_FILE, format_version)
     try:
         inputs = read_recorded_inputs(directory)
     except InputError as error:
         inputs_error = str(error)
-    has_complete_summary = bool(summary := read_complete_summary(run))
-    if summary and not _has_earlier_records(run, summary):
+    damage = _describe_damage(directory, *_KEPT_NAMES)
+    try:
+        summary = read_complete_summary(run)
+    except DamagedRecordError as error:
+        summary = read_complete_summary(Run(directory, is_checked=False))
+        if not _has_earlier_records(run, summary):  # Otherwise the checksums are older too.
+            return StoredJob(
+                inputs, inputs_error, str(error), has_begun=True, has_complete_summary=True
+            )
+    has_complete_summary, learning_format = bool(summary), run.learning_format
+    if (scenario_damage := _describe_damage(directory, layout.SCENARIO_FILE)) and inputs:
+        learning_format = int(inputs.get("runtime.learning_format", learning_format))
+    if summary and (damage or not _has_earlier_records(run, summary)):
         stop_reason = summary.get("reason")
     else:
         summary = {}
@@ -75,7 +91,9 @@ def read_stored_job(directory: Path) -> StoredJob:
     return StoredJob(
         inputs=inputs,
         inputs_error=inputs_error,
-        has_stale_scenario=_has_stale_scenario(run),
+        damage=damage,
+        scenario_damage=scenario_damage,
+        has_stale_scenario=bool(scenario_damage) or _has_stale_scenario(run),
         has_begun=any((directory / name).exists() for name in _START_NAMES),
         version_count=_count_versions(run),
         summary=summary or None,
@@ -85,14 +103,23 @@ def read_stored_job(directory: Path) -> StoredJob:
         has_snapshot=(directory / layout.SNAPSHOT_MANIFEST_FILE).exists(),
         has_disks_on_cluster=(directory / layout.CLUSTER_AGENTS_FILE).exists(),
         needs_migration=run.format_history.needs_migration(),
-        learning_format=run.learning_format,
+        learning_format=learning_format,
     )
 
 
-def _read_format_version(run: Run) -> int | None:
+def _describe_damage(directory: Path, *names: str) -> str:
+    try:
+        with ignore_absence():
+            check_records(directory, *names)
+    except DamagedRecordError as error:
+        return str(error)
+    return ""
+
+
+def _read_format_version(directory: Path) -> int | None:
     """Return None if the run has no readable run.json."""
     with contextlib.suppress(InputError):
-        return run.info.get("format_version")
+        return Run(directory, is_checked=False).info.get("format_version")
     return None
 
 

@@ -12,7 +12,11 @@ import tomli_w
 
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.job.inputs import describe_settings, flatten_table
-from orbitsplit.experiment.job.output_directory import list_sweep_directories, read_json, write_json
+from orbitsplit.experiment.job.output_directory import (
+    list_sweep_directories,
+    read_json,
+    write_checked_json,
+)
 from orbitsplit.records import layout
 from orbitsplit.records.checksums import replace_record
 from orbitsplit.records.earlier_settings import (
@@ -69,7 +73,7 @@ def write_kept_defaults(directory: Path, defaults: Settings) -> None:
     for (name, key), value in defaults.items():
         tables.setdefault(name, {})[key] = value
     if tables:
-        write_json(directory / layout.KEPT_DEFAULTS_FILE, tables)
+        write_checked_json(directory / layout.KEPT_DEFAULTS_FILE, tables)
 
 
 def read_kept_defaults(directory: Path) -> Settings:

@@ -58,6 +58,7 @@ from orbitsplit.records import layout
 from orbitsplit.records.files import sync_directory
 from orbitsplit.records.permissions import create_shared_directory, inherit_group
 from orbitsplit.records.private_directory import PrivateDirectory
+from orbitsplit.records.record_reader import embed_checksum
 from orbitsplit.scenario import Overrides, Sweep
 from orbitsplit.scenario.files import accept_absent_code, list_data_files
 
@@ -280,7 +281,7 @@ class JoinedCommand:
             shared.remove_drafts(kept_ids=worker.log.state.workers)
             content = json.dumps(msgspec.to_builtins(generation), indent=2, default=str).encode()
             if not has_open_jobs or shared.remove_files(list_report_names()):
-                shared.publish_file(layout.SWEEP_FILE, content + b"\n")
+                shared.publish_file(layout.SWEEP_FILE, embed_checksum(content + b"\n"))
         create_shared_directory(self.directory / layout.JOB_DIRECTORY)
         sync_directory(self.directory)
 

@@ -12,6 +12,7 @@ from orbitsplit.experiment.sweep.log.entries import REPORT_LEASE, Joined
 from orbitsplit.experiment.sweep.log.heartbeats import HeartbeatMonitor, describe_worker
 from orbitsplit.experiment.sweep.log.sweep_log import SweepLog
 from orbitsplit.records.layout import STATUS_FILE
+from orbitsplit.records.record_reader import strip_checksum
 
 
 class LogStatus:
@@ -110,6 +111,6 @@ class LogStatus:
         if entry := read_optional_manifest(store, key or "").files.get(STATUS_FILE):
             with contextlib.suppress(DamagedObjectError, ValueError):
                 parts = (part for item in entry.extents for _, part in read_extents(store, [item]))
-                status: dict[str, Any] = json.loads(b"".join(parts))
+                status: dict[str, Any] = json.loads(strip_checksum(b"".join(parts)) or b"")
                 return status | {"processes": [], "waiting_for": None}
         return {}

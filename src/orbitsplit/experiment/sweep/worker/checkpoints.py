@@ -21,6 +21,7 @@ from orbitsplit.experiment.store import Store
 from orbitsplit.experiment.sweep.job_reuse import compute_job_digest
 from orbitsplit.experiment.sweep.scheduled_job import ScheduledJob
 from orbitsplit.records import layout
+from orbitsplit.records.record_reader import embed_checksum
 from orbitsplit.scenario import format_scenario
 from orbitsplit.user_code.comparison import read_stored_files
 
@@ -65,7 +66,10 @@ def find_setting_defect(job: ScheduledJob, directory: Path) -> str | None:
         layout.INPUTS_FILE: json.dumps(job.inputs, indent=2).encode() + b"\n",
     }
     for name, content in expected.items():
-        if not ((directory / name).is_file() and (directory / name).read_bytes() == content):
+        if not (
+            (directory / name).is_file()
+            and (directory / name).read_bytes() == embed_checksum(content)
+        ):
             return f"lacks an intact {name}"
     return None
 
