@@ -12,8 +12,9 @@ from pathlib import Path
 
 from orbitsplit.errors import InputError
 from orbitsplit.hash_seed import call_with_job_hash_seed, has_job_hash_seed
-from orbitsplit.records.checksums import describe_changed_files, ignore_absence
+from orbitsplit.records.checksums import describe_changed_files
 from orbitsplit.records.formats import check_directory_format
+from orbitsplit.records.generation import Generation, read_consistently
 from orbitsplit.records.layout import (
     AVAILABILITY_LOG,
     CHECKPOINT_COPY_DIRECTORY,
@@ -23,8 +24,13 @@ from orbitsplit.records.layout import (
     VERSION_DIRECTORY,
 )
 from orbitsplit.records.readers import collect_garbage_rarely, count_readers
-from orbitsplit.records.run import Run, is_sweep_directory, list_defined_job_directories
-from orbitsplit.records.snapshot import apply_to_snapshot
+from orbitsplit.records.run import (
+    Run,
+    is_sweep_directory,
+    list_defined_job_directories,
+    open_unchecked_run,
+)
+from orbitsplit.records.snapshot import RunSnapshot
 from orbitsplit.records.watermark import find_short_logs
 from orbitsplit.system_limits import count_workers, read_memory_allowance
 from orbitsplit.units import NEVER_US
@@ -55,6 +61,7 @@ TITLES = {
     "F2": "Link budgets hold, and no relay starves",
     "F3": "No stale or misrouted gradient is applied",
 }
+MAX_NAMED_FILE_COUNT = 5
 _JOB_BYTE_COUNT = 400 * 2**20  # to verify a long job in one process
 # It yields the directory that holds a job's records.
 RecordOpener = Callable[[Path], AbstractContextManager[Path]]
@@ -90,7 +97,7 @@ def _judge_with_hash_seed(path: str, runs_code: bool, process_limit: int | None)
     verdict = judge_snapshot()
     if verdict.get_check("P2").passed or not runs_code or has_job_hash_seed():
         return verdict
-    settings = Run(Path(path)).settings
+    settings = Run(Path(path), is_checked=False).settings
     if not any(key.endswith("factory") for key in (*settings["strategy"], *settings["training"])):
         return verdict
     # A plug-in that iterates over a set repeats the job's versions only with the job's hash seed.
@@ -98,11 +105,20 @@ def _judge_with_hash_seed(path: str, runs_code: bool, process_limit: int | None)
 
 
 def _judge_snapshot(path: str, runs_code: bool, process_limit: int | None) -> Verdict:
-    def judge_run(run: Run) -> Verdict:
+    def judge_run(_: Generation) -> Verdict:
+        run = RunSnapshot(directory, is_checked=False)  # `judge_records` names the changed files.
         return judge_records(RunRecords(run, count_readers(run, process_limit)), runs_code)
 
-    with collect_garbage_rarely():
-        return apply_to_snapshot(path, judge_run)
+    try:
+        directory = open_unchecked_run(path).path
+        with collect_garbage_rarely():
+            return read_consistently(directory, judge_run)
+    except OSError:
+        raise
+    except Exception as error:  # A changed value can cause any error.
+        if changes := describe_changed_files(Path(path)):
+            raise InputError(f"{path}: {'; '.join(changes)}: {error}") from error
+        raise
 
 
 def judge_records(records: RunRecords, runs_code: bool) -> Verdict:
@@ -145,11 +161,12 @@ def judge_records(records: RunRecords, runs_code: bool) -> Verdict:
             checks[promise].omissions.append(
                 f"when relays could train, because {AVAILABILITY_LOG} is not the one that the job wrote"
             )
-    if violated_checks := [check for check in checks.values() if not check.passed]:
-        with ignore_absence():
-            notes = describe_changed_files(run.path)
-            for check in violated_checks:
-                check.notes += notes
+    if changes := describe_changed_files(run.path):
+        others = f", like {len(changes) - MAX_NAMED_FILE_COUNT:,} other files"
+        text = "; ".join(changes[:MAX_NAMED_FILE_COUNT])
+        text += others if len(changes) > MAX_NAMED_FILE_COUNT else ""
+        for check in filter(attrgetter("applies"), checks.values()):
+            check.omissions.append(f"the records as the job wrote them, because {text}")
     return Verdict(str(run.path), records.state, list(checks.values()), quantities)
 
 
