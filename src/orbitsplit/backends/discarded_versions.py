@@ -45,7 +45,7 @@ def delete_discarded_versions(
             saved = None
         if saved == info:
             return False
-        # An extension can repeat a version's weights at another time, and the chain only has digests.
+        # The chain needs the lists of discarded identities for this, which crashes can erase.
         if saved and saved.digest == info.digest and is_archived(saved):
             return True
         return info in get_chain().displaced_infos  # The saved manifest may be damaged.

@@ -4,11 +4,17 @@ import contextlib
 import functools
 import os
 import tempfile
-from collections.abc import Container, Iterator, Mapping, Sequence
+from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 
 from orbitsplit.errors import InputError, JobError
-from orbitsplit.protocol.archive.chain import ANY_DIGEST, Candidate, Chain, find_chain
+from orbitsplit.protocol.archive.chain import (
+    ANY_DIGEST,
+    Candidate,
+    Chain,
+    compute_identity,
+    find_chain,
+)
 from orbitsplit.protocol.consensus.record import RECORD_KEY, REPLICA_COUNT
 from orbitsplit.protocol.stored import Reader, StoredVersion, parse_version_keys, read_version
 from orbitsplit.records.disk_format import encode_disk
@@ -39,7 +45,7 @@ from orbitsplit.records.partial_versions import (
     split_file,
 )
 from orbitsplit.records.run import Run
-from orbitsplit.simulation.version_files import format_manifest
+from orbitsplit.simulation.version_files import format_manifest, read_manifest_file
 
 UNCONFIRMED_DIRECTORY = "unconfirmed"
 MISSING_MESSAGE = "no satellite's disk holds an intact copy of versions {}"
@@ -91,7 +97,7 @@ def read_chain(
 
 
 def read_discarded_digests(run_directory: Path) -> set[bytes]:
-    """Return those of the versions that a rewind has discarded, from every intact list.
+    """Return the digests and identities of the versions that a rewind has discarded, from every intact list.
 
     If there are lists but none is intact, any version may have been discarded.
     """
@@ -104,6 +110,17 @@ def read_discarded_digests(run_directory: Path) -> set[bytes]:
     if not lists and any(map(os.path.lexists, paths)):
         return {ANY_DIGEST}
     return set().union(*lists)
+
+
+def read_saved_identities(run_directory: Path, numbers: Iterable[int]) -> set[bytes]:
+    """Return the identities of those versions, from each manifest in `versions/` that is readable."""
+    from orbitsplit.backends.host_files import LogFiles  # It imports the whole simulation.
+
+    files, identities = LogFiles(run_directory, open_limit=0), set()
+    for number in numbers:
+        with contextlib.suppress(JobError, OSError):
+            identities.add(compute_identity(read_manifest_file(files, number).info))
+    return identities
 
 
 def write_discarded_digests(run_directory: Path, digests: set[bytes]) -> None:

@@ -3,6 +3,10 @@
 A disk names a version in its archive or in its record. The version is the job's if it continues the
 chain of parents. An outdated disk can name others: one that a deposed aggregator did not commit, or
 one that an extension has discarded. See journal/valid-copies.md.
+
+A version's identity covers its manifest, because two histories can reach the same weights at
+different times. A child and a client name only the weights' digest, so they prove the commit of
+those weights, and never choose among the versions that have them.
 """
 
 from collections import defaultdict
@@ -19,6 +23,8 @@ from orbitsplit.protocol.consensus.record import (
     Record,
     Term,
     VersionInfo,
+    compute_digest,
+    encode,
 )
 from orbitsplit.protocol.stored import Reader, read_archived_info, read_record
 
@@ -35,8 +41,10 @@ class Candidate:
     position: Position = NO_POSITION  # of the highest record that has it
     is_archived: bool = False
     is_committed: bool = False
-    is_displaced: bool = False  # It or an ancestor has a committed rival with another digest.
-    proof_mask: int = 0  # a bit for each disk on which it, or a descendant, implies its commit
+    is_displaced: bool = False  # It or an ancestor has a committed rival.
+    # A bit for each disk on which it, or a descendant of its weights, implies the weights' commit.
+    proof_mask: int = 0
+    own_proof_mask: int = 0  # likewise, without the descendants
 
 
 @dataclass
@@ -49,6 +57,11 @@ class Chain:
         return any(
             item and item.info == info for item in self.versions[info.number : info.number + 1]
         )
+
+
+def compute_identity(info: VersionInfo) -> bytes:
+    """Return a digest of the version's weights and manifest."""
+    return compute_digest(encode(info))
 
 
 def list_committed_infos(record: Record) -> tuple[VersionInfo, ...]:
@@ -79,7 +92,8 @@ def find_chain(
     """`seen_digests` has those that a client is known to have seen, by number, and can be empty.
 
     The archives are searched up to `version_count`, and then while they have the next number.
-    A version in `discarded_digests` needs the proof of one with a rival: the job may have repeated it.
+    `discarded_digests` has the weights' digests and the identities of discarded versions. Such a
+    version needs the proof of one with a rival: the job may have repeated it.
     """
     records = [(record, disk) for disk in disks if (record := read_record(disk))]
     records.sort(key=lambda entry: entry[0].get_position(), reverse=True)
@@ -117,7 +131,8 @@ def _collect_candidates(
         candidate = by_number[info.number].setdefault(info, Candidate(info.digest, info))
         candidate.disks.append(disk)
         candidate.is_committed |= is_committed
-        candidate.proof_mask |= masks[id(disk)] if is_committed else 0
+        candidate.own_proof_mask |= masks[id(disk)] if is_committed else 0
+        candidate.proof_mask = candidate.own_proof_mask
         return candidate
 
     number, end = 0, max([version_count, *(_count_versions(record) for record, _ in records)])
@@ -191,19 +206,45 @@ def _select_versions(
             default=None,
         )
         if best:
+            twins = [item for item in children if item.digest == best.digest]
+            best, is_identified = _select_identity(twins, discarded)
             has_rival = any(item.proof_mask for item in children if item.digest != best.digest)
             has_rival |= best.digest in discarded or ANY_DIGEST in discarded
             # Two disks can be outdated, so only a third decides between two committed versions.
             is_disputed |= has_rival and best.proof_mask.bit_count() < ARCHIVE_COPY_COUNT
             is_disputed = is_disputed if seen is None else best.digest != seen
-            best.is_committed = not is_disputed and bool(best.proof_mask or seen)
+            best.is_committed = is_identified and not is_disputed and bool(best.proof_mask or seen)
         versions.append(best)
         for item in level:
             is_orphan = bool(item.info and item.info.parent_digest in displaced_digests)
-            is_rival = bool(best and best.is_committed and item.digest != best.digest)
+            is_rival = bool(best and best.is_committed and item is not best)
             item.is_displaced = is_orphan or is_rival
+        other_digests = {item.digest for item in level} - {best.digest if best else b""}
         displaced_digests = {item.digest for item in level if item.is_displaced}
-        other_digests = {item.digest for item in level if item is not best}
+        displaced_digests -= {best.digest} if best and not best.is_displaced else set()
     while versions and not (versions[-1] and versions[-1].info):
         versions.pop()
     return versions
+
+
+def _select_identity(twins: list[Candidate], discarded: Container[bytes]) -> tuple[Candidate, bool]:
+    """Return the job's version among those with equal weights, and whether no other can be that."""
+
+    def is_listed(item: Candidate) -> bool:
+        return item.info is not None and compute_identity(item.info) in discarded
+
+    if len(twins) == 1:
+        return twins[0], True
+    # An uncommitted twin can be a deposed aggregator's, so it does not outrank a listed one.
+    best = max(
+        twins,
+        key=lambda item: (
+            item.is_committed and not is_listed(item),
+            item.own_proof_mask.bit_count(),
+            item.is_archived,
+            item.position,
+        ),
+    )
+    others = [item for item in twins if item is not best and not is_listed(item)]
+    has_rival = any(item.is_committed or is_listed(best) for item in others)
+    return best, not has_rival or best.own_proof_mask.bit_count() >= ARCHIVE_COPY_COUNT

@@ -12,6 +12,7 @@ from pathlib import Path
 
 from orbitsplit.backends.recovery import (
     read_discarded_digests,
+    read_saved_identities,
     read_seen_digests,
     write_discarded_digests,
 )
@@ -52,7 +53,7 @@ def restore_backup(run_directory: Path) -> None:
             (backup / name).replace(run_directory / name)
     drain = backup / DRAIN_DIRECTORY
     # In this order, a version's files precede its manifest, and the manifests ascend.
-    paths = sorted(drain.glob("*/*"), key=lambda path: (path.suffix == ".json", path))
+    paths = sorted(drain.glob("**/*.*"), key=lambda path: (path.suffix == ".json", path))
     _move_files(drain, run_directory, (path.relative_to(drain) for path in paths))
     _delete_directory(backup)
 
@@ -83,7 +84,8 @@ def release_rewound_records(run_directory: Path, version_count: int | None) -> N
         return
     paths = rewound.glob(f"{DRAIN_DIRECTORY}/{VERSION_DIRECTORY}/*.json")
     if version_count is None or all(int(path.stem) < version_count for path in paths):
-        repeated = set(read_seen_digests(run_directory).values())
+        seen_digests = read_seen_digests(run_directory)
+        repeated = {*seen_digests.values(), *read_saved_identities(run_directory, seen_digests)}
         write_discarded_digests(run_directory, read_discarded_digests(run_directory) - repeated)
         _delete_directory(rewound)
 

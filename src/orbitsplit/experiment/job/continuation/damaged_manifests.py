@@ -1,12 +1,11 @@
-"""Repairs the manifests in `versions/`, whose fields no checksum covers."""
+"""Repairs the manifests in `versions/`, which before format 6 no checksum covers."""
 
-from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping
 from pathlib import Path
 
-from orbitsplit.backends.recovery import list_satellite_disks
+from orbitsplit.backends.recovery import list_satellite_disks, read_chain, read_seen_digests
 from orbitsplit.errors import JobError
-from orbitsplit.protocol.consensus.record import QUORUM_SIZE, VersionInfo, encode
+from orbitsplit.protocol.consensus.record import VersionInfo, encode
 from orbitsplit.protocol.stored import StoredVersion, list_archived_infos, read_blob, read_record
 from orbitsplit.records.disk_reader import open_disk
 from orbitsplit.records.events import ReaderAdopted
@@ -45,28 +44,36 @@ def _derive_central_versions(run: Run) -> Iterator[StoredVersion]:
 def _find_replacements(run: Run, stored: Mapping[int, bytes]) -> list[StoredVersion]:
     """Return, without their files, the committed versions whose `stored` manifest no disk has."""
     root = find_record_root(run.path, NODE_DIRECTORY)
-    versions = [
-        version
-        for number, votes in _count_votes(root).items()
-        if number in stored and stored[number] not in map(format_manifest, votes)
-        for version, vote_count in votes.most_common(1)
-        if vote_count >= QUORUM_SIZE
+    manifests = _read_manifests(root)
+    numbers = {info.number for info in manifests} & stored.keys()
+    numbers -= {
+        info.number
+        for info, manifest in manifests.items()
+        if stored.get(info.number) == format_manifest(StoredVersion(info, b"", manifest))
+    }
+    if not (numbers and _has_current_disks(root, run.read_adoptions())):
+        return []
+    return [
+        StoredVersion(item.info, b"", manifests[item.info])
+        for item in read_chain(root, read_seen_digests(run.path)).versions
+        if item and item.is_committed and item.info in manifests and item.info.number in numbers
     ]
-    return versions if versions and _has_current_disks(root, run.read_adoptions()) else []
 
 
-def _count_votes(root: Path) -> dict[int, Counter[StoredVersion]]:
-    """A record can hold an unconfirmed version. An archive cannot, so it counts as a quorum."""
-    votes: dict[int, Counter[StoredVersion]] = defaultdict(Counter)
+def _read_manifests(root: Path) -> dict[VersionInfo, bytes]:
+    """Return the encoded manifest of each version that a disk has in its record or its archive."""
+    manifests = {}
     for directory in list_core_directories(root):
         with open_disk(directory) as disk:
             record = read_record(disk.read)
-            weights = dict.fromkeys(record.round.versions if record else (), 1)
-            weights |= dict.fromkeys(list_archived_infos(disk.read, disk.keys), QUORUM_SIZE)
-            for info, weight in weights.items():
+            infos = (
+                *(record.round.versions if record else ()),
+                *list_archived_infos(disk.read, disk.keys),
+            )
+            for info in infos:
                 if manifest := read_blob(disk.read, info.manifest_digest):
-                    votes[info.number][StoredVersion(info, b"", manifest)] += weight
-    return votes
+                    manifests[info] = manifest
+    return manifests
 
 
 def _has_current_disks(root: Path, adoptions: Mapping[int, ReaderAdopted]) -> bool:

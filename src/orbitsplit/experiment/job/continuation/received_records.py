@@ -9,6 +9,7 @@ from typing import Any
 
 from orbitsplit.errors import InputError, RestartError, is_caused_by_storage
 from orbitsplit.experiment.job.continuation.damaged_manifests import repair_manifests
+from orbitsplit.experiment.job.continuation.discarded_payloads import read_logged_payloads
 from orbitsplit.experiment.job.continuation.installation import install_staged_records
 from orbitsplit.experiment.job.continuation.replay import find_replay_rewind
 from orbitsplit.experiment.job.continuation.rewind import read_kept_commit_times_us
@@ -138,7 +139,11 @@ def _list_required_payloads(stored_directory: Path, staged_directory: Path) -> l
     names = set(list_entries(stored_directory, layout.PAYLOAD_DIRECTORY).own)
     for path in _list_new_superseded(stored_directory, staged_directory):
         names -= set(list_entries(path, layout.PAYLOAD_DIRECTORY).own)
-    return [name for name in names if not name.startswith(f"{layout.PAYLOAD_DIRECTORY}/state-")]
+    names = {name for name in names if not name.startswith(f"{layout.PAYLOAD_DIRECTORY}/state-")}
+    if absent_names := {name for name in names if not (staged_directory / name).exists()}:
+        root = layout.find_record_root(staged_directory, layout.RELAY_LOG_PATTERN)
+        names -= absent_names.difference(*read_logged_payloads(root))
+    return list(names)
 
 
 def _find_lost_log(directory: Path) -> str | None:

@@ -14,7 +14,11 @@ from typing import NoReturn
 
 import msgspec
 
-from orbitsplit.backends.recovery import read_discarded_digests, write_discarded_digests
+from orbitsplit.backends.recovery import (
+    read_discarded_digests,
+    read_saved_identities,
+    write_discarded_digests,
+)
 from orbitsplit.errors import InputError, JobError, ReplayDivergedError
 from orbitsplit.experiment.job.checkpoint_store import Checkpoint, CheckpointStore
 from orbitsplit.experiment.job.continuation.absent_versions import restore_absent_versions
@@ -25,6 +29,7 @@ from orbitsplit.experiment.job.continuation.backup import (
     restore_backup,
 )
 from orbitsplit.experiment.job.continuation.damaged_manifests import repair_manifests
+from orbitsplit.experiment.job.continuation.discarded_payloads import unlist_discarded_payloads
 from orbitsplit.experiment.job.continuation.mixed_records import (
     check_cold_start,
     cut_damaged_logs,
@@ -92,6 +97,9 @@ class Replay:
         self._discarded_digests = read_discarded_digests(run_directory)
         if not (rewind and rewind.fork_source):  # A fork's disks never held the later ones.
             self._discarded_digests |= {digests[number] for number in digests.keys() - times_us}
+            self._discarded_digests |= read_saved_identities(
+                run_directory, stored_numbers - times_us.keys()
+            )
         outcomes = self._read_former_outcomes(run) if compares_outcomes else []
         self._outcomes = [row for row in outcomes if start_us < row.time_us < end_us]
         self._end_us = max(
@@ -139,7 +147,9 @@ class Replay:
             [entry for entry in self._store.checkpoints if entry.time_us <= self._start_us]
         )
         write_discarded_digests(self._directory, self._discarded_digests)
-        commit_backup(self._directory, _list_version_files(self._directory, self.version_count))
+        names = _list_version_files(self._directory, self.version_count)
+        names += unlist_discarded_payloads(self._directory) if self._rewind else []
+        commit_backup(self._directory, names)
         _delete_rewind(self._directory)
 
     def _read_former_outcomes(self, run: Run) -> list[Outcome]:
