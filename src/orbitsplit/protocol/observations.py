@@ -81,7 +81,9 @@ class RelayObserved(Row, tag=105):
     activity: str
     # Of the contribution that it submits: the base version, the payload's digest and the loss.
     contribution_loss: tuple[int, MemberBytes, MemberFloat] | None = None
-    refused_base_version: int | None = None  # It has just learned of a refusal for a defect.
+    # It has just learned of a refusal for a defect: the result's base version, and what identifies
+    # the result on that base, which is the incarnation that numbered its attempt, and that number.
+    refused_result: tuple[int, int, int] | None = None
 
 
 class PayloadCreated(Row, tag=106):

@@ -21,6 +21,7 @@ from msgspec.structs import replace
 from orbitsplit.contacts.plan import Contact
 from orbitsplit.protocol import messages as m
 from orbitsplit.protocol.access.contribution import (
+    Contribution,
     create_contribution,
     delete_contribution,
     has_relay_state,
@@ -262,10 +263,12 @@ class Relay:
             state = relay_state[-byte_count:]
             context.emit_observation(LocalStateObserved(context.now_us, self._relay, key, state))
 
-    def _report_activity(self, refused_base_version: int | None = None) -> None:
+    def _report_activity(self, refused: Contribution | None = None) -> None:
         activity = "training" if self._training_base else "submitting" if self.upload else "idle"
         observation = RelayObserved(self._context.now_us, self._relay, activity)
-        observation.refused_base_version = refused_base_version
+        if refused:
+            base_version = refused.header.base_version
+            observation.refused_result = base_version, refused.incarnation, refused.attempt
         if (upload := self.upload) and (loss := upload.contribution.loss) is not None:
             header = upload.header
             observation.contribution_loss = header.base_version, header.payload_digest, loss
@@ -622,5 +625,5 @@ class Relay:
         )
         if has_defect and known_version <= header.base_version:
             self._schedule_next_attempt(upload)
-        self._report_activity(header.base_version if has_defect else None)
+        self._report_activity(upload.contribution if has_defect else None)
         self._continue_work(next_request_us)

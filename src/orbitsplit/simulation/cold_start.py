@@ -43,6 +43,7 @@ from orbitsplit.records.names import format_contribution_id
 from orbitsplit.simulation.world import World
 
 UNRECORDED_MESSAGE = "a client saw {}, which no surviving satellite's disk records"
+_CHECKED_ROWS = (ReaderAdopted, RelayAdopted, ContributionAcknowledged, ContributionRefused)
 
 
 def find_highest_record(disks: list[Reader], history: Iterable[Row] = ()) -> Write | None:
@@ -158,8 +159,11 @@ def check_against_history(
     """
     latest = record.round.versions[-1]
     outcomes = {outcome.relay: outcome for outcome in decode_outcomes(record.round.outcomes)}
+    history = [row for row in history if isinstance(row, _CHECKED_ROWS)]
     for row in history:
         if isinstance(row, ReaderAdopted | RelayAdopted):
+            if row.version > latest.number:
+                raise JobError(_describe_lost_record(row.version, history))
             if row.version < latest.number or (row.version, row.digest) == (
                 latest.number,
                 latest.digest,
@@ -189,6 +193,26 @@ def check_against_history(
         else:
             continue
         raise JobError(UNRECORDED_MESSAGE.format(subject))
+
+
+def _describe_lost_record(seen_version: int, history: Iterable[Row]) -> str:
+    """No surviving record has reached `seen_version`. The archives may still hold every version."""
+    acknowledged: set[tuple[int, int, int]] = set()
+    for row in history:
+        if isinstance(row, ReaderAdopted | RelayAdopted):
+            seen_version = max(seen_version, row.version)
+        elif isinstance(row, ContributionAcknowledged):
+            acknowledged.add((row.version, row.relay, row.base_version))
+    text = (
+        f"a client saw version {seen_version}, but the record of the round that follows it is on no "
+        "surviving satellite's disk"
+    )
+    if lost := sorted(key[1:] for key in acknowledged if key[0] > seen_version):
+        text += (
+            f", with {len(lost):,} acknowledged contributions, "
+            f"such as {format_contribution_id(*lost[0])}"
+        )
+    return f"{text}; `orbitsplit recover` rebuilds the versions that the disks hold"
 
 
 def check_latest_version(write: Write, is_conflicting: Callable[[StoredVersion], bool]) -> None:

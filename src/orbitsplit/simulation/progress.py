@@ -29,8 +29,9 @@ class Progress:
         self._successors: dict[int, int] = {}
         self.version = -1
         self.commit_us = 0
-        # By relay, the times of its last refusals for a defect, with `version` as the base.
+        # By relay, when its last results on the base `version` were first refused for a defect.
         self.diverged_relays: dict[int, list[int]] = {}
+        self._refused_results: set[tuple[int, ...]] = set()  # An old disk submits one again.
         self.refused_relays: set[int] = set()  # for a defect, since their last inclusion
 
     def handle_observation(self, observation: o.Observation) -> None:
@@ -38,9 +39,12 @@ class Progress:
             case o.RelayObserved():
                 self.relay_activities[observation.relay] = observation.activity
                 self.relay_progress_us[observation.relay] = observation.time_us
-                if observation.refused_base_version is not None:
-                    self.refused_relays.add(observation.relay)
-                if observation.refused_base_version == self.version:
+                if (result := observation.refused_result) is None:
+                    return
+                self.refused_relays.add(observation.relay)
+                key = observation.relay, *result
+                if result[0] == self.version and key not in self._refused_results:
+                    self._refused_results.add(key)
                     times_us = self.diverged_relays.setdefault(observation.relay, [])
                     times_us[:] = [*times_us, observation.time_us][-DIVERGED_ATTEMPT_COUNT:]
             case o.UploadAdvanced():
@@ -74,6 +78,7 @@ class Progress:
             case o.VersionPublished() if observation.version.info.number > self.version:
                 self.version, self.commit_us = observation.version.info.number, observation.time_us
                 self.diverged_relays.clear()
+                self._refused_results.clear()
                 if self.refused_relays:
                     entries = decode_manifest(observation.version.manifest)
                     self.refused_relays.difference_update(entry.relay for entry in entries)
