@@ -15,7 +15,11 @@ Decoded = TypeVar("Decoded")
 
 
 class _Round(msgspec.Struct, array_like=True):
-    versions: list[VersionEntry]  # The later fields are not decoded.
+    versions: list[VersionEntry]
+    state_digest: Any = None
+    merged_sum_digest: Any = None
+    open_sum_digest: Any = None
+    open_manifest: bytes = b""  # The later fields are not decoded.
 
 
 class _Record(msgspec.Struct, array_like=True):
@@ -57,6 +61,18 @@ def read_disk_content(directory: Path, entries: Mapping[int, VersionEntry]) -> D
             and has_blobs(entry)
         }
         return DiskContent(numbers, disk.is_damaged, disk.error)
+
+
+def read_open_round(directory: Path) -> tuple[int, int]:
+    """Return the last version in the disk's record, or -1, and the contributions merged since then."""
+    with open_disk_file(find_disk_file(directory)) as disk:
+        record = _read_value(disk, "record", _Record)
+    if not (record and record.round.versions):
+        return -1, 0
+    manifest = record.round.open_manifest
+    return record.round.versions[-1].number, len(
+        msgspec.msgpack.decode(manifest) if manifest else ()
+    )
 
 
 def _read_value(disk: DiskReader, key: str, value_type: type[Decoded]) -> Decoded | None:

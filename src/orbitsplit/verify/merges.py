@@ -6,8 +6,10 @@ of the version's stored sum, and the strategy must turn parent and sum into the 
 
 import numpy as np
 
+from orbitsplit.records.layout import CLUSTER_AGENTS_FILE, NODE_DIRECTORY
 from orbitsplit.verify.audit import audit_versions, check_checksums
 from orbitsplit.verify.contributions import sum_checksums
+from orbitsplit.verify.disk_contents import read_open_round
 from orbitsplit.verify.manifests import ManifestHeader
 from orbitsplit.verify.run_records import RunRecords
 from orbitsplit.verify.short_versions import check_short_versions
@@ -34,7 +36,7 @@ def check_merges(records: RunRecords, check: Check, runs_code: bool) -> None:
         f"{counts['acknowledged']:,} acknowledged, {counts['merged']:,} merged, "
         f"checksums of {audited_count} versions audited, {audit.recomputed_count} recomputed"
     )
-    if counts["open"]:
+    if counts["open"] and not _check_lost_round(records, check, counts["open"]):
         check.notes.append(f"{counts['open']:,} acknowledged for a version that is not stored yet")
     check.applies = bool(counts["acknowledged"] or counts["merged"])
     check.measures.update(
@@ -43,6 +45,25 @@ def check_merges(records: RunRecords, check: Check, runs_code: bool) -> None:
         recomputed_version_count=audit.recomputed_count,
         uncommitted_count=counts["open"],
     )
+
+
+def _check_lost_round(records: RunRecords, check: Check, open_count: int) -> bool:
+    """Report, and return True, if a failed job's disks lack some of the `open_count` acknowledged."""
+    directory = records.run.find_record_path(NODE_DIRECTORY)
+    has_local_disks = directory.exists() and not (records.run.path / CLUSTER_AGENTS_FILE).exists()
+    if records.state != "failed" or not has_local_disks:
+        return False
+    names = map(records.node_table.format_name, records.node_table.core_nodes)
+    number, stored_count = max(read_open_round(directory / name) for name in names)
+    if number > records.latest_version:  # A version that versions/ lacks may hold them.
+        return False
+    lost_count = open_count - (stored_count if number == records.latest_version else 0)
+    if lost_count > 0:
+        check.add_violation(
+            f"{lost_count:,} contributions were acknowledged after version "
+            f"{records.latest_version}, but are in no manifest and in no disk's record"
+        )
+    return lost_count > 0
 
 
 def _check_entry_count(records: RunRecords, check: Check, manifest: ManifestHeader) -> None:
