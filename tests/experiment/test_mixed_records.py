@@ -153,13 +153,27 @@ def test_copy_during_which_the_job_ended_resumes_to_its_result(stages, tmp_path,
     assert_same_record(copy, complete)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the final clock marks it complete")
-def test_copy_with_the_final_clock_and_older_logs_resumes_to_its_result(stages, tmp_path):
+@pytest.mark.parametrize(
+    "early_names", [["history", "links"], ["events.log", "history"], ["links"]]
+)
+def test_copy_with_the_final_clock_and_older_logs_is_named_incomplete(
+    stages, tmp_path, early_names
+):
     copy = shutil.copytree(stages / "complete", tmp_path / "copy")
-    copy_entries(stages / "early", copy, ["history", "links"])
+    copy_entries(stages / "early", copy, early_names)
     verdict = resume_job(copy).verdict
     assert verdict.passed, verdict.format_text()
-    assert_same_record(copy, stages / "complete")
+    assert any(check.unconfirmed_count for check in verdict.checks)
+    assert all("incomplete copy" in check.detail for check in verdict.checks if check.applies)
+
+
+def test_one_short_log_withdraws_no_violation(stages, tmp_path):
+    directory = shutil.copytree(stages / "complete", tmp_path / "run")
+    rows = [row for row in read_rows(directory / "history/reader.log") if row.version != 4]
+    (directory / "history/reader.log").write_bytes(encode_frame(rows))
+    check = verify_run(directory).get_check("P1")
+    assert "version 4 is in versions/, but history/reader.log has no row of it" in check.violations
+    assert "history/reader.log lost after the job's end" in check.detail
 
 
 @pytest.mark.parametrize(
@@ -290,7 +304,7 @@ def test_resume_replaces_every_damaged_file_that_it_can_compute(stages, tmp_path
 @pytest.mark.parametrize("name", ["events.log", "checksums.sha256"])
 def test_error_names_the_unreadable_file(stages, tmp_path, name):
     damage_file(mix_stages(stages, tmp_path / "run") / name, "read_error")
-    with pytest.raises((OSError, JobError), match=name):
+    with pytest.raises((OSError, InputError, JobError), match=name):
         resume_job(tmp_path / "run")
 
 
@@ -307,6 +321,9 @@ def test_truncated_metrics_change_no_final_version_and_are_reported(stages, tmp_
     run = load_run(shutil.copytree(stages / "complete", tmp_path / "run"))
     damage_file(run.path / "metrics.csv", "truncate")
     assert run.final_version == 6 and verify_run(run.path).passed
+    with pytest.raises(InputError, match=r"metrics\.csv differs from its SHA-256"):
+        list(run.iterate_metrics())
+    (run.path / "checksums.sha256").unlink()  # as before format 6
     with pytest.raises(InputError, match=r"metrics\.csv: it is truncated before version 6"):
         list(run.iterate_metrics())
 
@@ -410,44 +427,33 @@ def test_extension_that_fails_keeps_the_former_summary(stages, tmp_path):
 
 
 def extend_without_checksums(directory, is_cold_start):
-    """Return the files that then have a line, after a check of each like that of `sha256sum -c`."""
+    """Return the files that `sha256sum -c` then reports."""
     (directory / "checksums.sha256").unlink()
     if is_cold_start:
         request_cold_start(directory)
     assert resume_job(directory, {"stop.max_versions": 8}).summary["status"] == "finished"
     checksums = read_checksums(directory)
-    assert checksums == {name: hash_file(directory / name) for name in checksums}
-    logs = {str(path.relative_to(directory)) for path in directory.glob("**/*.log")}
-    assert logs and logs <= checksums.keys()
-    return checksums.keys()
-
-
-def list_unwritten_files(stages, is_cold_start):
-    """Return the files of the complete job that its extension does not write again."""
-    prefixes = ("run.json", "versions/", "audit/") if is_cold_start else "run.json"
-    return {name for name in read_checksums(stages / "complete") if name.startswith(prefixes)}
+    paths = [*directory.glob("**/*.log"), *directory.glob("audit/*"), directory / "run.json"]
+    assert {str(path.relative_to(directory)) for path in paths} <= checksums.keys()
+    return {name for name, digest in checksums.items() if digest != hash_file(directory / name)}
 
 
 @pytest.mark.parametrize("is_cold_start", [False, True])
 def test_extension_lists_the_files_whose_checksums_were_lost(stages, tmp_path, is_cold_start):
+    """Only a replay can show that a sum is intact."""
     directory = shutil.copytree(stages / "complete", tmp_path / "run")
-    extend_without_checksums(directory, is_cold_start)
-    assert RecordChecker(directory).list_defects() == list_unwritten_files(stages, is_cold_start)
-
-
-@pytest.mark.parametrize(
-    ("name", "is_cold_start"),
-    [("audit/000002.safetensors", True), ("run.json", True), ("run.json", False)],
-)
-def test_damaged_file_whose_line_was_lost_gets_no_checksum(stages, tmp_path, name, is_cold_start):
-    directory = shutil.copytree(stages / "complete", tmp_path / "run")
-    content = (directory / name).read_bytes()
-    flip_bit(
-        directory / name, content.index(b'"cpu": "') + 8 if name == "run.json" else len(content) - 9
-    )
+    sum_names = {f"audit/{path.name}" for path in directory.glob("audit/*")}
     names = extend_without_checksums(directory, is_cold_start)
-    assert name not in names and "audit/000008.safetensors" in names
-    assert RecordChecker(directory).list_defects() == list_unwritten_files(stages, is_cold_start)
+    assert names == RecordChecker(directory).list_defects()
+    assert names == (sum_names if is_cold_start else set())
+
+
+def test_changed_run_file_whose_line_was_lost_refuses_an_extension(stages, tmp_path):
+    path = shutil.copytree(stages / "complete", tmp_path / "run") / "run.json"
+    flip_bit(path, path.read_bytes().index(b'"cpu": "') + 8)
+    with pytest.raises(InputError, match=r"run\.json has lost its line"):
+        extend_without_checksums(path.parent, is_cold_start=False)
+    assert load_run(path.parent).final_version == 6
 
 
 @pytest.mark.parametrize("pattern", DAMAGED_PATTERNS)

@@ -19,6 +19,7 @@ from orbitsplit.records.layout import (
     AVAILABILITY_LOG,
     CHECKPOINT_COPY_DIRECTORY,
     CHECKPOINT_COPY_SUFFIX,
+    EVENT_LOG,
     LINK_DIRECTORY,
     RUN_FILE,
     VERSION_DIRECTORY,
@@ -152,10 +153,8 @@ def judge_records(records: RunRecords, runs_code: bool) -> Verdict:
         report_arrivals(records, checks["F3"])
         quantities = compute_quantities(records, link_byte_counts)
     _report_log_gaps(records, list(checks.values()))
-    if records.is_finished and (names := find_short_logs(run.path)):
-        others = f" and {len(names) - 1:,} other logs" if names[1:] else ""
-        for check in filter(attrgetter("applies"), checks.values()):
-            check.omissions.append(f"the rows that {names[0]}{others} lost after the job's end")
+    if records.is_finished:
+        _report_short_logs(run.path, [check for check in checks.values() if check.applies])
     if records.has_foreign_availability:
         for promise in ("P4", "F2"):
             checks[promise].omissions.append(
@@ -168,6 +167,29 @@ def judge_records(records: RunRecords, runs_code: bool) -> Verdict:
         for check in filter(attrgetter("applies"), checks.values()):
             check.omissions.append(f"the records as the job wrote them, because {text}")
     return Verdict(str(run.path), records.state, list(checks.values()), quantities)
+
+
+def _report_short_logs(run_directory: Path, checks: list[Check]) -> None:
+    """Name the logs that are absent, or end before their lengths in the final watermark.
+
+    A copy that began before the job's end has the prefixes of several logs. Each absent row can look
+    like a violation, so no finding that depends on such a log is confirmed.
+    """
+    if not (names := find_short_logs(run_directory)):
+        return
+    is_copy = sum((run_directory / name).exists() for name in names) > 1
+    others = f" and {len(names) - 1:,} other logs" if names[1:] else ""
+    promises = {promise for name in names for promise in _list_dependent_promises(name)}
+    for check in checks:
+        omission = f"the rows that {names[0]}{others} lost after the job's end"
+        if is_copy and not check.passed and (check.promise in promises or EVENT_LOG in names):
+            omission += (
+                f" ({check.violation_count:,} findings depend on them, "
+                f"the first: {check.violations[0]})"
+            )
+            check.withdraw_violations()
+        advice = ". If this is an incomplete copy, copy the run again"
+        check.omissions.append(omission + advice * (run_directory / names[0]).exists())
 
 
 def _report_log_gaps(records: RunRecords, checks: list[Check]) -> None:

@@ -73,6 +73,12 @@ class Check:
         if len(self.unconfirmed) < MAX_LISTED_VIOLATION_COUNT:
             self.unconfirmed.append(message)
 
+    def withdraw_violations(self) -> None:
+        """Count each violation as unconfirmed, because a row that would refute it is lost."""
+        self.unconfirmed = (self.violations + self.unconfirmed)[:MAX_LISTED_VIOLATION_COUNT]
+        self.unconfirmed_count += self.violation_count
+        self.violations, self.violation_count = [], 0
+
     def add_findings(self, other: "Check") -> None:
         """Add what `other` found in a part of the run."""
         self.violation_count += other.violation_count
