@@ -36,6 +36,21 @@ A job restores `run.json` from its memory, and raises a restart only for damage 
 
 [The incremental copy](incremental-copy.md) checks each piece as it arrives, and gives the checker the digests of the whole files.
 
+## The readers
+
+Only the job and the transfers compared the checksums, so [commands believed damaged files](bugs/record-believed-without-checksum.md). `read_record` in `records/record_reader.py` is now the one reader of whole files, behind `Run` and `read_json`.
+It accepts any listed digest of a path, because a kill can separate a line from its write. `verify` reads unchecked and names the changed files, so that it still reports what a changed version violates.
+
+The launcher's files needed a checksum of their own. These options were compared by reasoning, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| Lines in `checksums.sha256` | A worker's list replaces the launcher's, and a worker has its own `scenario.toml`. |
+| A second list | Settings and snapshots are copied file by file, from several sources. Each copy that missed the list would be a false alarm, and each write would be two. |
+| The SHA-256 of the rest in the file's first line | Chosen. It is atomic with the file, and travels with it. A JSON reader sees one more key. |
+
+A file whose header is removed counts as an earlier format's. The checksums find accidents, not forgeries.
+
 ## Cost
 
 `benchmarks/scenarios/field.toml` with 40 versions and `--processes 1`: 158 s of CPU time, and 675 files of 64 MB, of which 7 MB are logs. These are CPU times of three calls each, with the files in the cache, on a loaded machine.
@@ -51,7 +66,7 @@ The hosts do no new work. No sweep's wall time was compared.
 
 ## What it does not cover
 
-Artifacts and the snapshot's manifest have no checksum. TensorBoard's events, and an earlier format's files without one, are hashed as the job finds them at its end.
+Artifacts have no checksum, nor do the summary and the CSV files of a job that is not complete. TensorBoard's events, and an earlier format's files without one, are hashed as the job finds them at its end.
 A job with an unplanned fault or an earlier format's part cannot replay, so it completes with the damage marked in the list. That result replaces no intact copy.
 
 ## Wrong guesses
