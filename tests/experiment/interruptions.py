@@ -15,6 +15,7 @@ WALL_TIME_KEYS = (
     "wall_time_s",
     "cpu_time_s",
     "process_count",
+    "cohort_size",
     "checkpoint_count",
     "checkpoint_time_s",
 )

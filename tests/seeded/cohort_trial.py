@@ -36,6 +36,7 @@ from orbitsplit.units import SECOND_US
 
 DESCRIPTOR_LIMIT = 150
 SEGMENT_COUNT = 4
+USUAL_RATES = (0.0002, 0.001, 0.004)
 CRASH_FRACTION = 0.004  # of the slots, in the profiles with kills
 
 
@@ -44,7 +45,7 @@ def draw_member_scenario(generator, scenario):
     extreme_rate = generator.choice([1e-25, 3.0, 1e4]) if generator.random() < 0.1 else None
     training = replace(
         scenario.training,
-        learning_rate=extreme_rate or generator.choice([0.0002, 0.001, 0.004]),
+        learning_rate=extreme_rate or generator.choice(USUAL_RATES),
         momentum=generator.choice([0.0, 0.5]),
         weight_decay=generator.choice([0.0, 0.01]),
     )
@@ -200,6 +201,8 @@ def compare_members(seed, directory, draw_member=draw_member_scenario):
     scenarios = [draw_member(generator, specification.scenario) for _ in range(count)]
     directories = [directory / f"member-{index}" for index in range(count)]
     run_jobs(specification, scenarios, directories, 0, generator, counts)
+    if all(scenario.training.learning_rate in USUAL_RATES for scenario in scenarios):
+        counts["splits_at_usual_rates"] += any(key.startswith("split:") for key in counts)
     for scenario, member in zip(scenarios, directories, strict=True):
         run_jobs(specification, [scenario], [directory / "alone"], 0, None, counts)
         actual, expected = read_member_record(member), read_member_record(directory / "alone")

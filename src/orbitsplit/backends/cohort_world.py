@@ -2,10 +2,13 @@
 
 import dataclasses
 import hashlib
+import io
 import pickle
 from collections.abc import Callable, Sequence
 from functools import cached_property
 from typing import Any, TypeVar, cast
+
+import numpy as np
 
 from orbitsplit.backends.assignment import NodeLearner, select_node_attributes
 from orbitsplit.data.datasets import Dataset
@@ -43,31 +46,34 @@ def join_worlds(worlds: Sequence[World]) -> World:
 
 def _describe_timeline(world: World) -> dict[str, str]:
     """Return a digest of each part of `world` that the protocol or the link model can read."""
-    learner, merger = world.learner, world.learner.merger
+    learner, merger, blocks = world.learner, world.learner.merger, world.plan.blocks
     attributes = select_node_attributes(learner)
     parts = {field.name: getattr(world, field.name) for field in dataclasses.fields(world)}
     parts = {name: value for name, value in parts.items() if name not in OWN_FIELDS}
     parts |= {
+        # Its other attributes are caches, which depend on the process that has computed a block.
+        "plan": (blocks.source.digest, blocks.get_block(0).contacts, world.plan.pass_window_us),
         "scenario": encode_timeline_keys(world.scenario),
         "learner": attributes | {"version_format": learner.version_format.frozen_names},
         "merger": (len(merger.initial_state), merger.sum_byte_count, merger.keeps_payloads),
     }
-    shared = {id(world.scenario): "scenario", id(world.plan): "plan"}
-    return {name: _hash_value(value, shared) for name, value in parts.items()}
+    return {name: _hash_value(value) for name, value in parts.items()}
 
 
-def _hash_value(root: object, shared: dict[int, str]) -> str:
-    """The objects in `shared`, by identity, count only by their names inside another."""
-    digest = hashlib.sha256()
+def _hash_value(value: object) -> str:
+    pickler = _ValuePickler(stream := io.BytesIO())
+    pickler.fast = (
+        True  # Without a memo, the result does not depend on which equal objects are one.
+    )
+    pickler.dump(value)
+    return hashlib.sha256(stream.getbuffer()).hexdigest()[:16]
 
-    class ValuePickler(pickle.Pickler):
-        fast = True  # Without a memo, the result does not depend on which equal objects are one.
 
-        def persistent_id(self, value: object) -> str | None:
-            return None if value is root else shared.get(id(value))
-
-    ValuePickler(cast(Any, type("Sink", (), {"write": digest.update})), 5).dump(root)
-    return digest.hexdigest()[:16]
+class _ValuePickler(pickle.Pickler):
+    def persistent_id(self, value: object) -> str | None:
+        if isinstance(value, np.ndarray):  # Its flags depend on whether a cache supplied it.
+            return f"{value.dtype} {value.shape} {hashlib.sha256(value.tobytes()).hexdigest()}"
+        return None
 
 
 class CohortLearner(MemberGroup, NodeLearner):

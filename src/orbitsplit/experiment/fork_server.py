@@ -53,7 +53,7 @@ PROCESS_REDUCTION_FACTOR = 4  # for a job that has run out of memory by itself
 class _Child:
     task: Task
     connection: Connection
-    inode: int | None  # of the task's directory at its start
+    inodes: list[int] | None  # of its members' directories at its start
     result: TaskResult | None = None
     is_cancelled: bool = False
 
@@ -137,7 +137,7 @@ class ForkServer:
             self._launcher.send_frame(TaskEnded(self._tasks.create_failure(task, reason)))
             return
         connection = Connection(stream, self._poller, partial(self._receive_result, pid))
-        self._children[pid] = _Child(task, connection, _read_inode(task))
+        self._children[pid] = _Child(task, connection, _read_inodes(task))
         self._launcher.send_frame(TaskStarted(task, pid))
 
     def _prevent_memory_exhaustion(self) -> None:
@@ -175,7 +175,7 @@ class ForkServer:
     def _end_displaced_jobs(self) -> None:
         """A job writes by path, and its launcher, which checks that too, may be suspended."""
         for pid, child in list(self._children.items()):
-            if pid in self._children and _read_inode(child.task) not in (None, child.inode):
+            if pid in self._children and _read_inodes(child.task) not in (None, child.inodes):
                 self._end_task(pid, f"another directory has replaced {child.task.directory}")
 
     def _start_hosts(self, task: Task) -> _StandingHosts:
@@ -284,9 +284,10 @@ def _can_shrink(task: Task) -> bool:
     return task.kind == "job" and (task.process_limit != 1 or task.is_verified)
 
 
-def _read_inode(task: Task) -> int | None:
+def _read_inodes(task: Task) -> list[int] | None:
     with contextlib.suppress(OSError):
-        return os.stat(task.directory).st_ino if task.kind == "job" else None
+        if task.kind == "job":
+            return [os.stat(member.directory).st_ino for member in task.list_members()]
     return None
 
 

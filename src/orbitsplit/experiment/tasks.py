@@ -2,13 +2,16 @@
 
 import contextlib
 import importlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
 from orbitsplit.backends.build_identity import SOURCE_DIGEST
+from orbitsplit.backends.forking import map_in_children
 from orbitsplit.backends.isolation import build_isolated_world, runs_user_code
 from orbitsplit.backends.machine_identity import describe_machine
 from orbitsplit.backends.remote.agent_pool import AgentGroup
@@ -21,6 +24,7 @@ from orbitsplit.contacts.plan import build_contact_plan
 from orbitsplit.data.datasets import load_dataset, release_large_datasets
 from orbitsplit.errors import (
     ChangedJobError,
+    CohortSplitError,
     InfeasibleError,
     InputError,
     JobError,
@@ -54,13 +58,15 @@ from orbitsplit.experiment.execution.executor import (
     Task,
     TaskOutcome,
     TaskResult,
+    create_split,
 )
 from orbitsplit.experiment.execution.size_prediction import predict_job_size
+from orbitsplit.experiment.job.cohort import Member, execute_cohort
 from orbitsplit.experiment.job.continuation.checkpoint_copy import restore_checkpoint_copy
 from orbitsplit.experiment.job.continuation.inspection import inspect_job
 from orbitsplit.experiment.job.continuation.stored_job import list_record_paths
 from orbitsplit.experiment.job.coordinator import execute_job
-from orbitsplit.experiment.job.live_verification import can_be_long, follow_job
+from orbitsplit.experiment.job.live_verification import VerdictRequest, can_be_long, follow_job
 from orbitsplit.experiment.job.output_directory import write_json
 from orbitsplit.experiment.job.saved_verdict import save_verdict
 from orbitsplit.experiment.sweep.remote_result import install_result
@@ -155,15 +161,69 @@ def run_hosts(task: Task, machine: Resources, directory: Path) -> None:
 
 def execute_task(task: Task, machine: Resources, hosts_directory: Path | None) -> TaskResult:
     """Run `task` in this process, and convert an expected exception into a result."""
+    run = _execute_cohort_task if task.members else _execute_single_task
+    return _convert_errors(task, partial(run, task, machine, hosts_directory))
+
+
+def _execute_single_task(
+    task: Task, machine: Resources, hosts_directory: Path | None
+) -> TaskResult:
+    with _follow_task(task) as request_verdict:
+        with _enter_task_workspace(task, hosts_directory):
+            result = _dispatch_task(task, machine, hosts_directory)
+        # Only now, because the end of the workspace adds to the job's records.
+        return _add_verdict(result, request_verdict())
+
+
+def _execute_cohort_task(
+    task: Task, machine: Resources, hosts_directory: Path | None
+) -> TaskResult:
+    """No member has a factory, so none needs a workspace."""
+    _check_source_digest(task)
+    # The fork server has set the number of standing hosts.
+    tasks = [replace(member, process_limit=task.process_limit) for member in task.members]
+    members = [
+        Member(
+            partial(_open_job, own),
+            Path(own.directory).absolute(),
+            partial(_choose_process_limit, own, machine),
+            own.resume,
+        )
+        for own in tasks
+    ]
+    cache_directory, is_on_worker = Path(task.cache_directory), bool(task.source_digest)
+    with contextlib.ExitStack() as stack:
+        requests = [stack.enter_context(_follow_task(member)) for member in task.members]
+        try:
+            finishers = execute_cohort(members, cache_directory, hosts_directory, is_on_worker)
+        except CohortSplitError as error:
+            return create_split(task, create_failure(task, str(error)).reason, error.labels)
+
+        def finish_member(index: int) -> TaskResult:
+            member = task.members[index]
+            return _convert_errors(member, lambda: _describe_summary(member, finishers[index]()))
+
+        results = map_in_children(finish_member, range(len(members)), len(members))
+        verdicts = [
+            request() if result.outcome == "completed" else lambda: False
+            for result, request in zip(results, requests, strict=True)
+        ]
+        results = list(map(_add_verdict, results, verdicts))
+    return TaskResult(task=task, outcome="completed", members=tuple(results))
+
+
+def _follow_task(task: Task) -> contextlib.AbstractContextManager[VerdictRequest]:
+    is_followed = task.is_verified and can_be_long(_load_task_scenario(task))
+    return follow_job(Path(task.directory), is_followed)
+
+
+def _add_verdict(result: TaskResult, await_verdict: Callable[[], bool]) -> TaskResult:
+    return replace(result, has_current_verdict=True) if await_verdict() else result
+
+
+def _convert_errors(task: Task, run: Callable[[], TaskResult]) -> TaskResult:
     try:
-        is_followed = task.is_verified and can_be_long(_load_task_scenario(task))
-        with follow_job(Path(task.directory), is_followed) as await_verdict:
-            with _enter_task_workspace(task, hosts_directory):
-                result = _dispatch_task(task, machine, hosts_directory)
-            # Only now, because the end of the workspace adds to the job's records.
-            if await_verdict():
-                return msgspec.structs.replace(result, has_current_verdict=True)
-            return result
+        return run()
     except InputError as error:
         return _convert_error(task, error, "invalid_input")
     except OtherMachineError as error:
@@ -200,8 +260,7 @@ def create_failure(task: Task, reason: str, outcome: TaskOutcome = "failed") -> 
 
 
 def _dispatch_task(task: Task, machine: Resources, hosts_directory: Path | None) -> TaskResult:
-    if task.source_digest not in ("", SOURCE_DIGEST):
-        raise JobError("its worker runs another version of orbitsplit than the launcher")
+    _check_source_digest(task)
     directory = Path(task.directory)
     size = report_path = inspection = None
     disk_size, has_verdict = DiskSize(), False
@@ -231,15 +290,7 @@ def _dispatch_task(task: Task, machine: Resources, hosts_directory: Path | None)
             size = msgspec.convert(preview["costs"].pop("job_size"), JobSize)
             write_json(directory / PLAN_FILE, preview)
         case "job":
-            summary = _execute_job_task(task, machine, hosts_directory)
-            if summary.get("is_disk_full"):
-                return TaskResult(
-                    task=task, outcome="completed", reason=summary["reason"], is_disk_full=True
-                )
-            if names_disk_failure(reason := summary.get("reason") or ""):
-                return TaskResult(
-                    task=task, outcome="completed", reason=reason, is_system_error=True
-                )
+            return _describe_summary(task, _execute_job_task(task, machine, hosts_directory))
         case "verify":
             start_core_rotation()
             save_verdict(directory)
@@ -272,6 +323,21 @@ def _dispatch_task(task: Task, machine: Resources, hosts_directory: Path | None)
         report_path=report_path,
         has_current_verdict=has_verdict,
     )
+
+
+def _check_source_digest(task: Task) -> None:
+    if task.source_digest not in ("", SOURCE_DIGEST):
+        raise JobError("its worker runs another version of orbitsplit than the launcher")
+
+
+def _describe_summary(task: Task, summary: dict[str, Any]) -> TaskResult:
+    """Return the result of a job that has written `summary`."""
+    result, reason = TaskResult(task=task, outcome="completed"), summary.get("reason") or ""
+    if summary.get("is_disk_full"):
+        return replace(result, reason=reason, is_disk_full=True)
+    if names_disk_failure(reason):
+        return replace(result, reason=reason, is_system_error=True)
+    return result
 
 
 def _load_task_scenario(task: Task) -> Scenario:
@@ -320,26 +386,31 @@ def _serve_pool_task(task: Task, machine: Resources) -> None:
     serve_pool(world, size, _read_pool_access(task), Path(task.directory, POOL_ADDRESS_NAME))
 
 
+def _choose_process_limit(task: Task, machine: Resources, world: World) -> int:
+    # The sweep's check may have built another job's model, and reserved no pool for this one.
+    if task.has_standing_pool and runs_user_code(world):
+        raise RestartError("its factories' code cannot run on hosts that other jobs share")
+    identity = describe_machine(world)
+    if task.required_machine and not task.required_machine.matches_identity(identity):
+        raise OtherMachineError(f"its worker has {identity}, not {task.required_machine}")
+    process_limit = fit_job(world, task, machine)
+    record_machine(Path(task.directory), identity, task.expected_platform)
+    return process_limit
+
+
+def _open_job(task: Task) -> Scenario:
+    if task.resume:
+        restore_checkpoint_copy(Path(task.directory))
+    return _load_checked_scenario(task)
+
+
 def _execute_job_task(
     task: Task, machine: Resources, hosts_directory: Path | None
 ) -> dict[str, Any]:
-    def choose_process_limit(world: World) -> int:
-        # The sweep's check may have built another job's model, and reserved no pool for this one.
-        if task.has_standing_pool and runs_user_code(world):
-            raise RestartError("its factories' code cannot run on hosts that other jobs share")
-        identity = describe_machine(world)
-        if task.required_machine and not task.required_machine.matches_identity(identity):
-            raise OtherMachineError(f"its worker has {identity}, not {task.required_machine}")
-        process_limit = fit_job(world, task, machine)
-        record_machine(Path(task.directory), identity, task.expected_platform)
-        return process_limit
-
-    if task.resume:
-        restore_checkpoint_copy(Path(task.directory))
     return execute_job(
-        _load_checked_scenario(task),
+        _open_job(task),
         Path(task.directory),
-        choose_process_limit=choose_process_limit,
+        choose_process_limit=partial(_choose_process_limit, task, machine),
         resume=task.resume,
         is_in_sweep=task.is_in_sweep,
         is_on_worker=bool(task.source_digest),

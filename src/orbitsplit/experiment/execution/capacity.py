@@ -52,6 +52,7 @@ MIN_OWN_POOL_PROCESS_COUNT = 3  # A dispatcher, and the two halves of one worker
 # Under a kernel's limit, for the fork server and the threads of the launcher and of verifications.
 SPARE_THREAD_COUNT = 8
 SPARE_DESCRIPTOR_COUNT = 48  # of a coordinator or host, besides one for each other process
+MIN_MEMBER_DESCRIPTOR_COUNT = 4  # of a host: a disk, two logs and the record of their lengths
 MIN_PROCESS_COUNT = 6
 MIN_STANDING_HOST_COUNT = 16
 # For a fleet whose nodes must share processes anyway. With few, one wake-up serves many nodes
@@ -181,14 +182,15 @@ def estimate_shared_resources(
     task: Task, machine: Resources, is_finishing: bool = False
 ) -> Resources:
     """Like `estimate_resources`, but without the standing hosts of `task`."""
-    demand = estimate_resources(task, machine, is_finishing)
+    demand, member_count = estimate_resources(task, machine, is_finishing), len(task.list_members())
     if not (task.hosts_key and task.size) or is_finishing:
-        return demand
+        return demand._replace(memory_byte_count=member_count * demand.memory_byte_count)
     host_count = count_standing_hosts(task, machine)
+    pool_process_count = 0 if task.has_standing_pool else MIN_OWN_POOL_PROCESS_COUNT
     return Resources(
-        JOB_SERVICE_PROCESS_COUNT + (0 if task.has_standing_pool else MIN_OWN_POOL_PROCESS_COUNT),
+        member_count * JOB_SERVICE_PROCESS_COUNT + pool_process_count,
         min(demand.core_count, SHARED_JOB_CORE_COUNT),
-        estimate_state_bytes(task.size, host_count),
+        member_count * estimate_state_bytes(task.size, host_count),
     )
 
 
@@ -264,6 +266,14 @@ def estimate_jobs_resources(jobs: tuple[Task, ...], machine: Resources) -> Resou
 
 def can_fit_jobs(jobs: tuple[Task, ...], machine: Resources) -> bool:
     return can_fit([estimate_jobs_resources(jobs, machine)], machine)
+
+
+def can_fit_cohort(task: Task, machine: Resources) -> bool:
+    """Each member keeps files open in every host, which may serve as many cohorts as other jobs."""
+    limit = resource.getrlimit(resource.RLIMIT_NOFILE)[0] % 2**32
+    free_count = limit - count_standing_hosts(task, machine) - SPARE_DESCRIPTOR_COUNT
+    file_count = MAX_SHARED_JOB_COUNT * len(task.members) * MIN_MEMBER_DESCRIPTOR_COUNT
+    return file_count <= free_count // 2 and can_fit_jobs((task,), machine)
 
 
 def _create_sweep_task(

@@ -1,5 +1,7 @@
 """The interface between the scheduler, which decides what runs, and the machines that run it."""
 
+import itertools
+from collections.abc import Sequence
 from typing import Literal, Protocol
 
 import msgspec
@@ -110,11 +112,21 @@ class Task(msgspec.Struct, frozen=True, kw_only=True):
     disk_size: DiskSize = DiskSize()
     hosts_key: str = ""  # Jobs with one key share standing hosts. Without one, a job forks its own.
     is_preemptible: bool = False  # The task is lost after `hang_timeout_s` without progress.
+    # For a cohort, from `join_tasks`: its jobs. The other fields are those of the first.
+    members: tuple["Task", ...] = ()
+
+    def list_members(self) -> tuple["Task", ...]:
+        return self.members or (self,)
 
     @property
     def has_standing_pool(self) -> bool:
         """Whether the standing hosts' workers train the job. They never run the user's code."""
         return bool(self.hosts_key) and not (self.size and self.size.runs_user_code)
+
+
+def join_tasks(tasks: Sequence[Task]) -> Task:
+    """Return the task that runs the jobs `tasks` as one cohort, in one execution of the protocol."""
+    return msgspec.structs.replace(tasks[0], members=tuple(tasks)) if tasks[1:] else tasks[0]
 
 
 class TaskResult(msgspec.Struct, frozen=True, kw_only=True):
@@ -141,11 +153,25 @@ class TaskResult(msgspec.Struct, frozen=True, kw_only=True):
     full_machine: int | None = None  # Likewise: the index of the agent whose disk is full.
     is_declined: bool = False  # For a lost job: its worker is not the `required_machine`.
     has_current_verdict: bool = False  # For a job: its saved verdict was just checked.
+    # For a lost job: it has left a cohort without any fault, so its attempt does not count.
+    is_split: bool = False
+    split_label: int | None = None  # Members with one label can continue together, others alone.
+    members: tuple["TaskResult", ...] = ()  # of a cohort, from its process to the executor
+
+
+def create_split(task: Task, reason: str, labels: Sequence[int] = ()) -> TaskResult:
+    """Return the result of the cohort `task`, whose members all need another attempt."""
+    members = [
+        TaskResult(task=own, outcome="lost", reason=reason, is_split=True, split_label=label)
+        for own, label in itertools.zip_longest(task.members, labels)
+    ]
+    return TaskResult(task=task, outcome="lost", reason=reason, members=tuple(members))
 
 
 class Executor(Protocol):
     """Runs tasks. Every started task yields exactly one result, after its processes have ended.
 
+    A cohort yields one for each member instead. Only `LocalExecutor` takes cohorts.
     The executor keeps each task's `directory` on the launcher's machine up to date.
     """
 

@@ -7,11 +7,12 @@ import socket
 import subprocess
 import sys
 import time
-from collections.abc import Iterable
-from dataclasses import dataclass
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, field
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from orbitsplit.backends.instruction_sets import find_limit, limit_environment
 from orbitsplit.backends.processes import continue_at_pipe_close
@@ -29,7 +30,7 @@ from orbitsplit.experiment.execution.capacity import (
     estimate_shared_resources,
     measure_machine,
 )
-from orbitsplit.experiment.execution.executor import Task, TaskResult
+from orbitsplit.experiment.execution.executor import Task, TaskResult, create_split
 from orbitsplit.experiment.execution.memory_watch import has_free_memory
 from orbitsplit.experiment.execution.server_messages import (
     CancelTask,
@@ -78,6 +79,7 @@ class _RunningTask:
     is_finishing: bool = False
     is_preempted: bool = False
     kill_reason: str = ""
+    cancelled: set[Task] = field(default_factory=set)  # among its members
 
 
 class LocalExecutor:
@@ -131,8 +133,11 @@ class LocalExecutor:
         self._connection.send_frame(PrepareReport())
 
     def cancel_task(self, task: Task) -> None:
-        """Kill `task` if it is running. It still yields one result."""
-        self._connection.send_frame(CancelTask(task))
+        """Kill `task` if it is running. It still yields one result. Its cohort is split."""
+        for cohort, running in self._running.items():
+            if task in cohort.list_members():
+                running.cancelled.add(task)
+                self._connection.send_frame(CancelTask(cohort))
 
     def wait_for_results(self, timeout_s: float) -> list[TaskResult]:
         if not self._keeps_idle_hosts:
@@ -150,9 +155,10 @@ class LocalExecutor:
     def save_checkpoints(self) -> None:
         # It does not use the connection, whose read a signal may have interrupted.
         pids = {
-            Path(task.directory): running.pid
+            Path(member.directory): running.pid
             for task, running in self._running.items()
             if task.kind == "job" and running.pid
+            for member in task.list_members()
         }
         request_checkpoints(pids, lambda directory: os.path.exists(f"/proc/{pids[directory]}"))
 
@@ -218,9 +224,8 @@ class LocalExecutor:
             elif result.task.kind == "job" and result.outcome == "completed":
                 self._max_task_count += 1
             reason = running.kill_reason or result.reason
-            self._results.append(
-                msgspec.structs.replace(result, reason=reason, is_preempted=running.is_preempted)
-            )
+            result = replace(result, reason=reason, is_preempted=running.is_preempted)
+            self._results += _divide_result(result, running.cancelled)
 
     def _start_server(self) -> None:
         stream, server_end = socket.socketpair()
@@ -251,7 +256,9 @@ class LocalExecutor:
         wait_for_session(self._server.pid)
         reason = f"the fork server (process {self._server.pid}) ended with signal {-exit_code}"
         self._results += [
-            TaskResult(task=task, outcome="lost", reason=reason) for task in self._running
+            TaskResult(task=member, outcome="lost", reason=reason)
+            for task in self._running
+            for member in task.list_members()
         ]
         self._running.clear()
         self._hosts.clear()
@@ -286,17 +293,34 @@ class LocalExecutor:
         ]
 
 
+def _divide_result(result: TaskResult, cancelled: set[Task]) -> Sequence[TaskResult]:
+    """Return each member's result. Only a job alone can be blamed for a failure or a shortage."""
+    task = result.task
+    if result.members or not task.members:
+        return result.members or [result]
+    if result.outcome == "lost" and not result.is_out_of_memory:
+        return [replace(result, task=member) for member in task.members]
+    labels = [0] * len(task.members) if cancelled else []
+    return [
+        replace(result, task=own.task) if own.task in cancelled else own
+        for own in create_split(task, result.reason, labels).members
+    ]
+
+
 def _read_status(task: Task, running: _RunningTask) -> None:
+    """In a cohort, the latest of the members' statuses counts."""
+    paths = [Path(member.directory, STATUS_FILE) for member in task.list_members()]
     try:
-        time_ns = (Path(task.directory) / STATUS_FILE).stat().st_mtime_ns
+        time_ns, path = max((path.stat().st_mtime_ns, path) for path in paths)
     except FileNotFoundError:
         return
     if time_ns != running.status_time_ns:
         # The first may be that of an earlier attempt.
         running.has_status, running.status_time_ns = bool(running.status_time_ns), time_ns
-        status = Run(Path(task.directory)).status or {}
+        status = Run(path.parent).status or {}
         running.progress = [status.get(key) for key in ("state", "time_s", "evaluated_version")]
-        running.is_finishing = running.has_status and status.get("state") == "finishing"
+        is_finishing = running.has_status and status.get("state") == "finishing"
+        running.is_finishing = is_finishing or (running.is_finishing and bool(task.members))
 
 
 def wait_for_session(session_id: int) -> None:

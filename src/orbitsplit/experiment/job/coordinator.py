@@ -8,7 +8,7 @@ from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from pathlib import Path
-from typing import Any, cast
+from typing import Any, NamedTuple, cast
 
 import msgspec
 
@@ -137,6 +137,17 @@ SWEEP_STATUS_INTERVAL_S = 1.0  # while there is no new version
 SYNCED_EVENTS = (FaultFired, ColdStarted, TrainingStopped)  # a resumed job depends on them
 
 
+class Ending(NamedTuple):
+    """What a job's summary needs beside its records."""
+
+    failure: str | None
+    is_disk_full: bool
+    has_unreadable_record: bool
+    end_us: int
+    cpu_time_s: float  # so far; in a cohort, an equal share
+    machine_summary: dict[str, Any]
+
+
 def execute_job(
     scenario: Scenario,
     run_directory: Path,
@@ -175,7 +186,8 @@ def execute_job(
         else None
     )
     error = coordinator.run(process_limit, hosts_directory, cluster, pools)
-    return coordinator.finish_job(error, hosts_directory, is_on_worker)
+    ending = coordinator.close_records(error, hosts_directory)
+    return coordinator.write_summary(ending, hosts_directory, is_on_worker)
 
 
 def measure_times() -> tuple[float, float]:
@@ -234,7 +246,7 @@ class JobCoordinator:
         self._members = [self]
         self._observer: JobCoordinator | CohortObserver = self
         self._cohort_size = 1
-        self._end_us = 0
+        self._end_us, self._pid = 0, os.getpid()
         self._directory = run_directory
         self._fixed_files = read_fixed_files(run_directory)
         self._store = store
@@ -346,15 +358,12 @@ class JobCoordinator:
                 self._backend.close()
         return None
 
-    def finish_job(
-        self, run_error: Exception | None, hosts_directory: Path | None, is_on_worker: bool
-    ) -> dict[str, Any]:
-        """Complete the records after `run`, which has returned `run_error`. Return the summary."""
+    def close_records(self, run_error: Exception | None, hosts_directory: Path | None) -> Ending:
+        """Complete the records after `run`, which has returned `run_error`."""
         world, cluster, pools, end_us = self._world, self._cluster, self._pools, self._end_us
         failure = None if run_error is None else str(run_error)
         is_disk_full = is_caused_by_full_disk(run_error)
         has_unreadable_record = isinstance(run_error, InputError)
-        is_central = world.scenario.training.scheme == "central"
         if cluster and not failure:
             if not cluster.has_collected_disks:
                 raise MachinesLostError(cluster.get_lost_machine_count())
@@ -389,6 +398,18 @@ class JobCoordinator:
         pool_cpu_s = machine_summary.pop("pool_cpu_time_s", 0.0)
         is_counted = hosts_directory and not runs_user_code(world)  # by the standing hosts
         remote_cpu_s = self._hosts_cpu_s + (0.0 if is_counted else pool_cpu_s)
+        cpu_time_s = (measure_times()[1] + remote_cpu_s - self._started_cpu_s) / self._cohort_size
+        return Ending(
+            failure, is_disk_full, has_unreadable_record, end_us, cpu_time_s, machine_summary
+        )
+
+    def write_summary(
+        self, ending: Ending, hosts_directory: Path | None, is_on_worker: bool
+    ) -> dict[str, Any]:
+        """Sync the job, mark it as complete, and return its summary. A child process may do this."""
+        failure, is_disk_full, has_unreadable_record, end_us, cpu_time_s, machine_summary = ending
+        world, started_cpu_s = self._world, measure_times()[1]
+        is_central = world.scenario.training.scheme == "central"
         steps: list[Callable[[], Any]] = [
             partial(summarize_job, world, self._results, self._events, failure, end_us)
         ]
@@ -403,10 +424,9 @@ class JobCoordinator:
             self._check_records()
             raise
         checksums = self._check_records() if has_unreadable_record or not failure else {}
-        cpu_time_s = measure_times()[1] + remote_cpu_s - self._started_cpu_s
         summary |= {
             "wall_time_s": round(time.monotonic() - self._started_s, 3),
-            "cpu_time_s": round(cpu_time_s / self._cohort_size, 3),
+            "cpu_time_s": round(cpu_time_s + measure_times()[1] - started_cpu_s, 3),
             "process_count": self._process_count,
             "checkpoint_count": self._checkpointer.checkpoint_count,
             "checkpoint_time_s": round(self._checkpointer.total_time_s, 3),
@@ -699,6 +719,7 @@ class JobCoordinator:
             self._status_interval_s = SWEEP_STATUS_INTERVAL_S
         status = {
             "state": self._state,
+            "coordinator_pid": self._pid,  # A child may write the last status.
             "wall_time_s": round(self._status_s - self._started_s, 3),
             **describe_status(
                 self._world.node_table, self._results, self._simulation, self._backend

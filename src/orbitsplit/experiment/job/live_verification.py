@@ -21,6 +21,8 @@ MIN_FOLLOWED_ROUND_COUNT = 2**15
 # The check of a version's bytes costs as much as that of their rounds.
 MIN_COUNTED_RELAY_COUNT = 50
 POLL_INTERVAL_S = 0.5
+# It starts the final verdict. Its result waits for that, and returns whether one is saved.
+VerdictRequest = Callable[[], Callable[[], bool]]
 
 
 def can_be_long(scenario: Scenario) -> bool:
@@ -35,8 +37,8 @@ def can_be_long(scenario: Scenario) -> bool:
 
 
 @contextlib.contextmanager
-def follow_job(run_directory: Path, is_enabled: bool) -> Iterator[Callable[[], bool]]:
-    """Yield a function to call once the job has ended. It returns whether a final verdict is saved.
+def follow_job(run_directory: Path, is_enabled: bool) -> Iterator[VerdictRequest]:
+    """Yield a function to call once the job has ended.
 
     If the process fails or is killed, the job is not affected, and is verified after its end.
     """
@@ -44,18 +46,22 @@ def follow_job(run_directory: Path, is_enabled: bool) -> Iterator[Callable[[], b
     with contextlib.suppress(BlockingIOError):  # the process limit
         child = fork_child(partial(_follow_until_end, run_directory)) if is_enabled else None
     if child is None:
-        yield lambda: False
+        yield lambda: lambda: False
         return
     pid, stream = child
 
     def await_verdict() -> bool:
         with contextlib.suppress(ConnectionError):
-            stream.sendall(b"\1")
             return stream.recv(1) == b"\1"
         return False
 
+    def request_verdict() -> Callable[[], bool]:
+        with contextlib.suppress(ConnectionError):
+            stream.sendall(b"\1")
+        return await_verdict
+
     try:
-        yield await_verdict
+        yield request_verdict
     finally:
         stream.close()
         with contextlib.suppress(ProcessLookupError, ChildProcessError):

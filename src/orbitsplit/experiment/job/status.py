@@ -1,6 +1,5 @@
 """The fields of `status.json` that describe a job's progress and processes."""
 
-import os
 from typing import Any
 
 from orbitsplit.experiment.job.results import Results
@@ -29,7 +28,6 @@ def describe_status(
         "aggregator": None if aggregator is None else node_table.format_name(aggregator),
         "replicas": [node_table.format_name(node) for node in replicas],
         "waiting_for": simulation.describe_wait() if simulation and backend else None,
-        "coordinator_pid": os.getpid(),
         "evaluator_pid": results.evaluator.pid,
         "processes": backend.describe_processes() if backend else [],
     }
