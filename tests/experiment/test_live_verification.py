@@ -28,13 +28,13 @@ def test_limits_decide_whether_a_job_is_followed(overrides, is_long):
 
 def test_dead_follower_leaves_the_job_without_a_verdict(tmp_path, monkeypatch):
     monkeypatch.setattr(live_verification, "_follow_until_end", lambda *_: os._exit(1))
-    with follow_job(tmp_path, is_enabled=True) as await_verdict:
-        assert not await_verdict()
+    with follow_job(tmp_path, is_enabled=True) as request_verdict:
+        assert not request_verdict()()
 
 
 def test_unreadable_run_is_left_to_the_later_verification(tmp_path):
-    with follow_job(tmp_path, is_enabled=True) as await_verdict:
-        assert not await_verdict()
+    with follow_job(tmp_path, is_enabled=True) as request_verdict:
+        assert not request_verdict()()
     assert not list(tmp_path.iterdir())
 
 
