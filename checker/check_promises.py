@@ -16,6 +16,7 @@ from functools import cached_property
 from pathlib import Path
 
 import carriers
+import sensor_types
 from inclusion import check_inclusion_waits
 from promise_checks import CHECKS, compute_digest
 from sensors import fill_unlogged_periods, is_own_log
@@ -202,11 +203,12 @@ class RunRecords:
 
 
 def list_checks(run):
+    checks = [*CHECKS, *(sensor_types.CHECKS if "sensor_types" in run.info else ())]
     if not run.has_carriers:
-        return CHECKS
+        return checks
     added = [carriers.check_outcomes, carriers.check_trainings, carriers.check_resources]
     added.append(carriers.check_left_out_relays)
-    return [CARRIED_CHECKS.get(check, check) for check in CHECKS] + added
+    return [CARRIED_CHECKS.get(check, check) for check in checks] + added
 
 
 def run_check(check, run):
