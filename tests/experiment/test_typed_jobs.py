@@ -122,7 +122,11 @@ def test_only_the_type_with_a_panel_recharges(tmp_path):
         "constellation.start_utc": "2027-01-01T12:00:00Z",
         "stop.max_versions": 6,
     }
-    rows = list(run_job(tmp_path / "run", overrides).read_history())
+    run = run_job(tmp_path / "run", overrides)
+    # The deadlines then allow the second type's time, and no longer that of the faster one.
+    periods = [item for row in run.read_availability() for item in row.iterate_periods()]
+    assert (periods[0][-1], periods[-1][-1]) == (31_000_000, 36_000_000)
+    rows = list(run.read_history())
     counts = Counter(r.sensor for r in rows if isinstance(r, events.StepSent) and r.step == 0)
     without_panel = {sensor for sensor in range(24) if sensor % 4 < 3}
     assert {row.sensor for row in rows if isinstance(row, events.BatteryDepleted)} == without_panel
