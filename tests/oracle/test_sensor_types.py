@@ -35,6 +35,7 @@ def create_builtin_model(input_shape, class_count):
 BUILTIN = {"conv_channels": [4, 6], "hidden_units": [8]}
 MODELS = {
     "builtin_blocks": (BUILTIN, create_builtin_model, (1, 2, 0)),
+    "builtin_frozen": (BUILTIN | {"frozen": ["0"]}, create_builtin_model, (1, 4, 2)),
     "builtin_linear": (BUILTIN, create_builtin_model, (4, 5, 2)),
     "named": (
         {"factory": f"{DIRECTORY}/typed_models.py:NamedModel"},
@@ -121,13 +122,14 @@ def train_round(model, scheme, batches, own_counts, deepest_count, apply_codec, 
                 for parameter in (item for item in node.parameters() if item.grad is not None):
                     parameter.data -= LEARNING_RATE * parameter.grad / divisor
                 node.zero_grad()
+    frozen_names = [name for name, item in model.named_parameters() if not item.requires_grad]
     return {
         name: sum(
             sum((node.state_dict()[name] - value).double() for node in nodes) / len(nodes)
             for nodes in (fronts, backs)
         )
         for name, value in model.state_dict().items()
-        if "tracked" not in name
+        if "tracked" not in name and name not in frozen_names
     }
 
 
@@ -188,6 +190,8 @@ def test_mixed_cuts_equal_a_plain_loop(tmp_path, model_name, scheme, codec_name)
     run = run_job(tmp_path, images, labels, settings, training | {"scheme": scheme}, cuts)
     assert verify_run(run.path).passed
     model, steps = create_model((1, 12, 12), CLASS_COUNT), list_steps(run)
+    for name in settings.get("frozen", ()):
+        model.get_submodule(name).requires_grad_(False)
     counts = [count_layers(model, cut) for cut in cuts]
     all_batches = list(zip(images.split(BATCH_SIZE), labels.split(BATCH_SIZE), strict=True))
     permutations = list(itertools.permutations(range(3)))[: None if scheme == "splitfed_v2" else 1]
@@ -195,7 +199,9 @@ def test_mixed_cuts_equal_a_plain_loop(tmp_path, model_name, scheme, codec_name)
     for entry in (entry for manifest in run.manifests[2:4] for entry in manifest["contributions"]):
         relay, base = int(entry["relay"].removeprefix("relay-")), entry["base_version"]
         assert steps[relay, base] == [list(range(3 * relay, 3 * relay + 3))] * STEP_COUNT
-        model.load_state_dict(load_file(run.path / f"versions/{base:06}.safetensors"))
+        model.load_state_dict(
+            {name: torch.tensor(item) for name, item in run.load_version(base).items()}
+        )
         actual = load_file(run.path / f"payloads/{entry['id']}.safetensors")
         arguments = (model, scheme, all_batches[3 * relay : 3 * relay + 3])
         error, orders = min(

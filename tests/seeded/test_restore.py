@@ -2,7 +2,7 @@ import itertools
 
 import pytest
 from tests.seeded.restored_trial import compare_restored_job
-from tests.seeded.scenarios import FIRST_GROUND_SEED, get_profile
+from tests.seeded.scenarios import FIRST_GROUND_SEED, TYPE_SEED_OFFSET, get_profile
 
 SEGMENT_COUNT = 4
 MAX_SEARCH_SEED_COUNT = 10
@@ -12,7 +12,7 @@ def iterate_seeds(profile, first_seed=0):
     return (seed for seed in itertools.count(first_seed) if get_profile(seed) == profile)
 
 
-@pytest.mark.parametrize("first_seed", [0, FIRST_GROUND_SEED])
+@pytest.mark.parametrize("first_seed", [0, FIRST_GROUND_SEED, TYPE_SEED_OFFSET])
 @pytest.mark.parametrize("profile", ["within_budget", "scheduled"])
 def test_job_restored_in_new_processes_has_the_same_history(profile, first_seed, tmp_path):
     compare_restored_job(next(iterate_seeds(profile, first_seed)), tmp_path, SEGMENT_COUNT)

@@ -45,7 +45,7 @@ class Trial:
         self._directory = tempfile.TemporaryDirectory(prefix="trial-")
         specification = draw(generator, seed, Path(self._directory.name))
         if has_types:
-            scenario = add_sensor_types(random.Random(f"types {seed}"), specification.scenario)
+            scenario = add_sensor_types(seed, specification.scenario)
             specification = dataclasses.replace(specification, scenario=scenario)
         self.specification = specification
         self.profile = specification.profile

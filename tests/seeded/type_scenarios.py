@@ -1,5 +1,7 @@
 """Gives a trial's fleet sensor types. All its other settings and its faults stay the same."""
 
+import random
+
 from msgspec.structs import replace
 
 from orbitsplit.learning.models.architecture import count_builtin_flops, list_children
@@ -9,8 +11,9 @@ FRACTIONS = ([0.5, 0.5], [0.7, 0.3], [0.4, 0.3, 0.3])
 DEEP_CUT_COST_FACTOR = 5  # A round with the large model's second block costs this much more.
 
 
-def add_sensor_types(generator, scenario):
+def add_sensor_types(seed, scenario):
     """A type's step takes from half to twice the fleet's time, and its rate varies as much."""
+    generator = random.Random(f"types {seed}")
     choose, energy, training = generator.choice, scenario.energy, scenario.training
     children, types = list_children(scenario.model, (1, 8, 8), 2), []
     fractions = choose(FRACTIONS)
