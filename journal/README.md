@@ -52,6 +52,7 @@ and a later one can supersede it. [The manual](../README.md#documentation) descr
 - [How far a generated move goes](move-distance.md)
 - [Batteries](batteries.md)
 - [Seasons, idle drain and solar charging](seasons.md)
+- [Sensor types: one split model, and a cut for each type](sensor-types.md)
 
 ## Learning
 

@@ -5,11 +5,22 @@ import shutil
 from collections import Counter
 from pathlib import Path
 
+import numpy as np
 import pytest
+from tests.record_edits import write_run_info
 
 import orbitsplit
 from orbitsplit.errors import InputError
+from orbitsplit.experiment.analysis.report.notices import FIXED_STEP_NOTICE
 from orbitsplit.experiment.measures import compute_measures
+from orbitsplit.learning import kernels
+from orbitsplit.learning.training.plan import RoundPlan
+from orbitsplit.learning.training.rounds import (
+    compute_round,
+    divide_memory,
+    iterate_fronts,
+    measure_memory,
+)
 from orbitsplit.records import events
 from orbitsplit.scenario import load_scenario
 from orbitsplit.simulation.world import build_world
@@ -112,6 +123,20 @@ def test_mixed_cuts_have_the_digests_and_kernels_of_the_deepest(tmp_path):
     assert "sensor_types" not in deepest.summary
 
 
+def test_crossings_without_the_kernels_give_the_same_change(monkeypatch):
+    def compute_change():
+        learner = build_world(load_scenario(TYPED, {"training.activation_bits": 8})).learner
+        plan = RoundPlan(0, 0, 0, 1, {0: 2, 3: 3}, [[0, 3]] * 2, {0: 8, 3: 8}, True)
+        buffers = divide_memory(memoryview(bytearray(measure_memory(learner, plan))), learner, plan)
+        fronts = iterate_fronts(learner, plan, buffers)
+        update = compute_round(learner, learner.initial_version, plan, buffers, fronts)
+        return np.frombuffer(update.payload, "<i4").astype(float)
+
+    expected = compute_change()
+    monkeypatch.setattr(kernels, "is_available", lambda: False)
+    assert np.linalg.norm(compute_change() - expected) < 1e-3 * np.linalg.norm(expected)
+
+
 def test_only_the_type_with_a_panel_recharges(tmp_path):
     """A round costs the types 0.047 J and 0.037 J. Each battery pays for two, and it is noon."""
     overrides = {
@@ -192,11 +217,22 @@ def test_sweep_varies_a_key_of_a_type(tmp_path):
     assert [row["verified"] for row in rows] == ["true"] * 2
     alone = run_job(tmp_path / "alone", {"stop.max_versions": 2, "training.activation_bits": 8})
     assert rows[0]["final_digest"] != rows[1]["final_digest"] == alone.summary["final_digest"]
-    assert (tmp_path / "sweep/report.html").read_text().count(">second<") == 2
+    energy_j = alone.summary["sensor_types"]["first"]["energy_j"]
+    assert float(rows[1]["sensor_types.first.energy_j"]) == pytest.approx(energy_j)
+    page = (tmp_path / "sweep/report.html").read_text()
+    assert page.count(">second<") == 2 and FIXED_STEP_NOTICE not in page
+
+
+def test_report_says_that_fixed_step_times_cannot_rank_cuts(tmp_path):
+    (tmp_path / "sweep.toml").write_text(
+        f'base = "{SCENARIOS}/tiny.toml"\nstop.max_versions = 1\n[grid]\n"model.cut" = [1, 2]\n'
+    )
+    orbitsplit.run_sweep(tmp_path / "sweep.toml", tmp_path / "sweep", process_limit=1)
+    assert FIXED_STEP_NOTICE in (tmp_path / "sweep/report.html").read_text()
 
 
 def test_invalid_type_index_is_reported(tmp_path, typed_run):
-    path = shutil.copytree(typed_run.path, tmp_path / "run") / "run.json"
-    path.write_text(path.read_text().replace('"sensor_type_indices"', '"other"'))
+    directory = shutil.copytree(typed_run.path, tmp_path / "run")
+    write_run_info(directory, typed_run.info | {"sensor_type_indices": [2] * 24})
     with pytest.raises(InputError, match="lacks valid sensor_types"):
-        verify_run(path.parent)
+        verify_run(directory)

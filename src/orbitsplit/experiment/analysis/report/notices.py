@@ -1,5 +1,6 @@
 """What a reader must know before reading a page's numbers."""
 
+from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
@@ -11,6 +12,7 @@ from orbitsplit.experiment.analysis.report.page import join_names
 from orbitsplit.experiment.analysis.report.sweep_jobs import JobGroup, JobResult
 from orbitsplit.experiment.analysis.report.verdicts import Verdict
 from orbitsplit.experiment.job.formulas import CURRENT_FORMULAS, describe_formulas
+from orbitsplit.experiment.job.resolved_inputs import DIGESTS_KEY
 from orbitsplit.experiment.sweep.central_reference import is_central
 from orbitsplit.records.events import ColdStarted
 from orbitsplit.records.run import Run
@@ -22,6 +24,11 @@ ROUND_COUNT_NOTICE = (
     "the number of versions times the round's fixed duration, which slower links do not lengthen. "
     'To compare systems, use round.commit_rule = "buffer" or "all", or a fixed stop.max_time_s, as '
     "the study.toml of orbitsplit init does."
+)
+FIXED_STEP_NOTICE = (
+    "These jobs have different cuts, but sensor_step_s gives their sensors the same step times, so "
+    "a deeper cut seems faster than it is. To compare cuts, give speeds: training.sensor_mflop_s, "
+    "mflop_s of each type, or the column sensor_mflop_s of sensors.path."
 )
 _REPETITION_NOTICE = "A new run of the same settings can give other results."
 _COLD_START_CAUSES = {"resume": "a resume could not replay the job", "quorum_lost": "quorum lost"}
@@ -66,6 +73,8 @@ def list_sweep_notices(
     count = sum(map(is_time_a_round_count, reached_jobs))
     if len(groups) > 1 and 2 * count > len(reached_jobs):
         notices.append(ROUND_COUNT_NOTICE.format(count=count, total=len(reached_jobs)))
+    if _has_cuts_with_equal_step_times(jobs):
+        notices.append(FIXED_STEP_NOTICE)
     if numbers := [str(group.number) for group in groups if has_identical_jobs(group)]:
         notices.append(
             f"Several seeds gave the same final model in setting {join_names(numbers, MAX_NAME_COUNT)}. "
@@ -94,6 +103,22 @@ def list_sweep_notices(
             f"The simulator made a cold start in {names}. That is not the protocol's recovery."
         )
     return notices
+
+
+def _has_cuts_with_equal_step_times(jobs: Sequence[JobResult]) -> bool:
+    """Return whether two jobs' sensors have the same times, but other cuts with other arithmetic."""
+    groups = defaultdict[str, set[tuple[str, str]]](set)  # by the digest of the rates and times
+    for run in (job.run for job in jobs if job.run and not is_central(job.inputs)):
+        if digest := run.info.get(DIGESTS_KEY, {}).get("sensors"):
+            types = run.info.get("sensor_types") or [run.info | {"cut": run.info["model"]["cut"]}]
+            cuts, flops = (
+                [item.get(key) for item in types] for key in ("cut", "sensor_step_flop_counts")
+            )
+            groups[digest].add((repr(cuts), repr(flops)))
+    return any(
+        all(len(set(column)) > 1 for column in zip(*group, strict=True))
+        for group in groups.values()
+    )
 
 
 def _format_machine_notice(subject: str, summaries: Sequence[Mapping[str, Any]]) -> str:
