@@ -106,6 +106,29 @@ def test_worker_refuses_a_parent_whose_entries_a_stranger_can_replace(
 
 
 @needs_root
+def test_worker_in_a_user_namespace_accepts_an_ancestor_of_an_unmapped_user(tmp_path):
+    prefix = ["unshare", "--user", "--map-user=1000", "--map-group=1000"]
+    if subprocess.run([*prefix, "true"], capture_output=True).returncode:
+        pytest.skip("unshare cannot create a user namespace here")
+    (tmp_path / "mounted/own").mkdir(parents=True)
+    os.chown(tmp_path / "mounted", 4321, 4321)
+    code = f"""
+from pathlib import Path
+from orbitsplit.experiment.sweep.cluster.scratch import prepare_scratch_directory
+prepare_scratch_directory(Path({str(tmp_path / "mounted/own")!r}))
+"""
+    subprocess.run([*prefix, sys.executable, "-c", code], check=True)
+    assert (tmp_path / "mounted/own/orbitsplit").is_dir()
+
+
+def test_job_runs_if_the_scheduler_blocks_run_function(start_cluster, scenario_path, tmp_path):
+    setting = {"DASK_DISTRIBUTED__SCHEDULER__BLOCKED_HANDLERS": "['run_function']"}
+    arguments = ("run", scenario_path, "--output", tmp_path / "run", "--processes=1")
+    launcher = start_cluster(environment=setting).start_command(*arguments, span_machines="auto")
+    assert launcher.wait(WAIT_TIMEOUT_S) == 0
+
+
+@needs_root
 def test_worker_refuses_a_directory_below_one_of_another_user(parent_directory):
     os.chown(parent_directory.parent, OTHER_USER_ID, OTHER_USER_ID)
     with pytest.raises(JobError, match=f"{parent_directory.parent} belongs to user"):

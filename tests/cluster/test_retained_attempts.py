@@ -202,11 +202,14 @@ def test_other_run_at_the_same_path_neither_takes_nor_deletes_files(
     assert len(paths) > 1 and all(path.exists() for path in paths)
 
 
-def test_files_of_format_5_are_named_and_kept(study, cluster):
+@pytest.mark.parametrize("format_version", [5, 6])
+def test_files_of_an_earlier_format_are_named_and_kept(study, cluster, format_version):
     study.abandon_result()
     [directory] = study.list_results()
     record = read_json(directory / "attempt.json")
-    del record["job"]["run_id"]
+    del record["format_version"]
+    if format_version == 5:
+        del record["job"]["run_id"]
     (directory / "attempt.json").write_text(json.dumps(record))
     (outbox := directory.with_name(f"outbox-{32 * 'a'}")).mkdir()
     study.gate.allow_versions()

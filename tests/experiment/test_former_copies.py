@@ -4,21 +4,24 @@ import shutil
 
 import pytest
 from tests.experiment.releases import resume_run, unpack_directory
-from tests.experiment.transfers import send_increment
+from tests.experiment.transfers import send_checkpoint, send_increment
 
 from orbitsplit import load_run, verify_run
 from orbitsplit.experiment.job.continuation import copied_checkpoint
 from orbitsplit.experiment.job.continuation.checkpoint_copy import count_copied_versions
 
 
-@pytest.mark.parametrize("format_version", [3, 4])
-def test_job_continues_from_the_copy_of_an_earlier_release(format_version, tmp_path):
+@pytest.mark.parametrize(
+    ("format_version", "send_copy"),
+    [(3, send_increment), (4, send_increment), (6, send_increment), (6, send_checkpoint)],
+)
+def test_job_continues_from_the_copy_of_an_earlier_release(format_version, send_copy, tmp_path):
     worker = unpack_directory(format_version, "interrupted", tmp_path / "worker")
     (directory := tmp_path / "run").mkdir()
     (directory / ".orbitsplit-lock").touch()
     for name in ("inputs.json", "scenario.toml"):
         shutil.copy(worker / name, directory)
-    send_increment(worker, directory)
+    send_copy(worker, directory)
     assert (version_count := count_copied_versions(directory)) > 1
     run = resume_run(directory)
     assert run.verdict.passed, run.verdict.format_text()

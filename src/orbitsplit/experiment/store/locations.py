@@ -19,6 +19,7 @@ from orbitsplit.experiment.store.errors import (
 from orbitsplit.experiment.store.interface import MARKER_KEY, Store
 
 RACE_WRITER_COUNT = 8
+_IDENTITY_MAP = ["0", "0", "4294967295"]  # of the initial user namespace
 _MARKER_CONTENT = b"The objects in this location belong to one sweep of orbitsplit.\n"
 
 
@@ -73,7 +74,7 @@ def require_trusted_directory(directory: Path) -> None:
     The members of a group that may write it are trusted. `directory` need not exist.
     """
     paths = {directory.absolute(), directory.resolve()}
-    trusted_user_ids = (0, os.geteuid(), os.stat("/").st_uid)  # A container maps root.
+    trusted_user_ids = list_trusted_user_ids()
     for path in paths.union(*(path.parents for path in paths)):
         with contextlib.suppress(FileNotFoundError):
             status = path.lstat()
@@ -82,6 +83,18 @@ def require_trusted_directory(directory: Path) -> None:
             is_protected = status.st_mode & stat.S_ISVTX and path not in paths
             if stat.S_ISDIR(status.st_mode) and status.st_mode & stat.S_IWOTH and not is_protected:
                 raise InputError(f"any user can replace the entries of {path}")
+
+
+def list_trusted_user_ids() -> set[int]:
+    """Return this user and root, also under the ids that root can have in a container.
+
+    A user namespace shows every user that it does not map, the host's root too, as the overflow id.
+    """
+    user_ids = {0, os.geteuid(), os.stat("/").st_uid}
+    with contextlib.suppress(FileNotFoundError):
+        if Path("/proc/self/uid_map").read_text().split() != _IDENTITY_MAP:
+            user_ids.add(int(Path("/proc/sys/kernel/overflowuid").read_text()))
+    return user_ids
 
 
 def _require_conditional_create(store: Store) -> None:

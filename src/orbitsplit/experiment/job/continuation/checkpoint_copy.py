@@ -20,7 +20,7 @@ from msgspec.structs import replace
 
 from orbitsplit.backends.recovery import extract_checkpoint_disks
 from orbitsplit.backends.remote.archive import Archive, compress_content, unpack_files
-from orbitsplit.errors import InputError, JobError, RestartError
+from orbitsplit.errors import InputError, JobError, RestartError, is_caused_by_storage
 from orbitsplit.experiment.job.checkpoint_retention import select_start_points
 from orbitsplit.experiment.job.checkpoint_store import Checkpoint, CheckpointStore
 from orbitsplit.experiment.job.continuation.backup import copy_log_prefixes
@@ -417,19 +417,30 @@ def restore_checkpoint_copy(run_directory: Path) -> None:
 
 def stage_former_copy(run_directory: Path) -> Path | None:
     """Unpack the checkpoint's copy and return its directory, if it is intact and of an earlier format."""
-    if state_path := _find_state_path(run_directory):
-        try:
-            saved = SavedState.load(state_path)
-            first_increment = state_path.with_name(saved.increment_names[0]).read_bytes()
-            files = msgspec.msgpack.decode(first_increment, type=dict[str, memoryview])
-            info = msgspec.json.decode(zlib.decompress(files[layout.RUN_FILE]))
-            if info["format_version"] < FORMAT_VERSION:
-                _unpack_copy(state_path, staging := create_staging_directory(run_directory))
-                _complete_unpacked_copy(run_directory, staging)
+    with contextlib.suppress(*_DAMAGE_ERRORS, LookupError):
+        if (path := _find_state_path(run_directory)) and _read_format_version(
+            path
+        ) < FORMAT_VERSION:
+            try:
+                unpack_readable_copy(
+                    run_directory, staging := create_staging_directory(run_directory)
+                )
                 return staging
-        except (*_DAMAGE_ERRORS, LookupError):
-            remove_entries(run_directory, [layout.STAGING_DIRECTORY])
+            except InputError as error:
+                if is_caused_by_storage(error):
+                    raise
+                remove_entries(run_directory, [layout.STAGING_DIRECTORY])
     return None
+
+
+def _read_format_version(state_path: Path) -> int:
+    if (saved := SavedState.load(state_path)).tree_name:
+        content = (state_path.with_name(saved.tree_name) / layout.RUN_FILE).read_bytes()
+    else:
+        increment = state_path.with_name(saved.increment_names[0]).read_bytes()
+        files = msgspec.msgpack.decode(increment, type=dict[str, memoryview])
+        content = zlib.decompress(files[layout.RUN_FILE])
+    return int(msgspec.json.decode(content)["format_version"])
 
 
 def unpack_readable_copy(run_directory: Path, directory: Path) -> bool:

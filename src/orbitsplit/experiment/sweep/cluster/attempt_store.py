@@ -12,7 +12,7 @@ from pathlib import Path
 import msgspec
 
 from orbitsplit.experiment.sweep.cluster.job_key import JobKey, is_complete
-from orbitsplit.records.files import sync_paths, write_atomically
+from orbitsplit.records.files import FORMAT_VERSION, sync_paths, write_atomically
 from orbitsplit.records.layout import SUMMARY_FILE, find_last_checkpoint
 from orbitsplit.records.ownership import get_temporary_target
 
@@ -29,6 +29,7 @@ class AttemptRecord(msgspec.Struct, frozen=True):
     job: JobKey
     start_checkpoint_name: str = ""  # the launcher's latest, when it sent the job
     input_names: tuple[str, ...] = ()  # of the entries that are no part of the result
+    format_version: int = 6  # Earlier records lack it.
 
 
 class AttemptState(msgspec.Struct, frozen=True):
@@ -42,6 +43,7 @@ def create_attempt(session_directory: Path, record: AttemptRecord) -> Path:
     if find_attempt(session_directory.parent, record.attempt_id):
         raise FileExistsError(f"it restarted during attempt {record.attempt_id}")
     (directory := session_directory / record.attempt_id).mkdir()
+    record = msgspec.structs.replace(record, format_version=FORMAT_VERSION)
     content = msgspec.json.format(msgspec.json.encode(record))
     write_atomically(directory / RECORD_FILE, content, sync=True)
     sync_paths([session_directory, session_directory.parent])
@@ -63,17 +65,22 @@ def list_attempts(scratch_directory: Path) -> list[AttemptState]:
     for session_directory in scratch_directory.glob(f"{SESSION_PREFIX}*"):
         states += map(read_attempt, _list_attempt_directories(session_directory))
     states += map(read_attempt, scratch_directory.glob(f"{RETAINED_PREFIX}*"))
-    return list(filter(None, states))
+    return [state for state in states if state and not _is_former(state.record)]
 
 
 def list_former_entries(scratch_directory: Path) -> list[str]:
-    """Describe the attempts and outboxes of formats up to 5, which name a path but no run."""
+    """Describe the attempts of earlier formats, and the outboxes that name a path but no run."""
     attempts = map(read_attempt, scratch_directory.glob(f"{RETAINED_PREFIX}*"))
-    records = [state.record for state in attempts if state and not state.record.job.run_id]
+    records = [state.record for state in attempts if state and _is_former(state.record)]
     return sorted(
         [f"{RETAINED_PREFIX}{record.attempt_id} (of {record.job.directory})" for record in records]
         + [path.name for path in scratch_directory.glob("outbox-[0-9a-f]*")]
     )
+
+
+def _is_former(record: AttemptRecord) -> bool:
+    """No launcher collects such an attempt, so none may delete it."""
+    return record.format_version < FORMAT_VERSION or not record.job.run_id
 
 
 def find_attempt(scratch_directory: Path, attempt_id: str) -> Path | None:

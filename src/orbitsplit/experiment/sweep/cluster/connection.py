@@ -79,6 +79,11 @@ class SchedulerConnection:
             )
         except (ImportError, AttributeError):
             digest = ""
+        except ValueError as error:
+            if "run_function" not in str(error):  # `distributed.scheduler.blocked-handlers` has it.
+                raise
+            _logger.warning("the scheduler blocks run_function, so its version is not checked")
+            digest = build_identity.SOURCE_DIGEST
         if digest != build_identity.SOURCE_DIGEST:
             self.close()
             raise JobError(

@@ -6,6 +6,7 @@ import stat
 from pathlib import Path
 
 from orbitsplit.errors import JobError
+from orbitsplit.experiment.store.locations import list_trusted_user_ids
 
 SCRATCH_NAME = "orbitsplit"
 _ADVICE = "start the worker with a --local-directory of its own user"
@@ -49,7 +50,7 @@ def _check_ancestors(directory: Path) -> None:
     """Whoever can rename a directory's entries can replace the scratch directory below it."""
     for path in (directory, *directory.parents):
         status = path.stat()
-        if status.st_uid not in (0, os.geteuid(), os.stat("/").st_uid):  # A container maps root.
+        if status.st_uid not in list_trusted_user_ids():
             raise JobError(f"{path} belongs to user {status.st_uid}; {_ADVICE}")
         if status.st_mode & (stat.S_IWOTH | stat.S_ISVTX) == stat.S_IWOTH:
             raise JobError(f"any user can replace the entries of {path}; {_ADVICE}")
