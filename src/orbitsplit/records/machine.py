@@ -45,6 +45,7 @@ class MachineRecord(msgspec.Struct, frozen=True):
     other_identities: tuple[MachineIdentity, ...] = ()  # those machines'
     expected_platform: Platform = Platform()  # the sweep's, or a single job's instruction set
     format_version: Literal[1] = 1
+    cohort_size: int = 1  # the largest cohort in which the job has run; absent before format 7
 
     def get_current_identity(self) -> MachineIdentity:
         """Return the latest with the narrowest instruction set, with which the job continues."""
@@ -90,6 +91,11 @@ def record_machine(
     write_machine_record(directory, record)
 
 
+def record_cohort_size(directory: Path, member_count: int) -> None:
+    if (record := read_machine_record(directory)) and record.cohort_size < member_count:
+        write_machine_record(directory, replace(record, cohort_size=member_count))
+
+
 def summarize_machine_record(directory: Path) -> dict[str, Any]:
     """Return the keys of summary.json that say whether the result depends on its machines."""
     if (record := read_machine_record(directory)) is None:
@@ -108,6 +114,7 @@ def summarize_machine_record(directory: Path) -> dict[str, Any]:
         "instruction_set": record.get_current_identity().instruction_set,
         "digests_may_differ": record.is_mixed or bool(differences),
         "machine_differences": "; ".join(differences) or None,
+        "cohort_size": record.cohort_size,
     }
 
 

@@ -21,6 +21,7 @@ from orbitsplit.experiment.job.coordinator import (
     prepare_start,
 )
 from orbitsplit.records.checksums import discard_final_checksums
+from orbitsplit.records.machine import record_cohort_size
 from orbitsplit.records.member_values import require_agreement
 from orbitsplit.scenario import Scenario
 from orbitsplit.simulation.world import World
@@ -70,6 +71,7 @@ def execute_cohort(
     require_agreement(points, "their last checkpoints")
     for index, (member, world) in enumerate(zip(members, worlds, strict=True)):
         with _exclude_on_error(index, len(members)):
+            record_cohort_size(member.directory, len(members))
             store, start = starts[index]
             coordinators.append(
                 JobCoordinator(world, member.directory, store, start, started, True)

@@ -24,6 +24,7 @@ class AttemptOutcome:
     summary: dict[str, Any]  # The job's own, or a failure.
     restart_reason: str | None = None  # Without one, the job ends with `summary`.
     has_progressed: bool = False
+    is_split: bool = False  # It has left a cohort, which is no interruption.
 
 
 def read_attempt_outcome(job: ScheduledJob, result: TaskResult, is_sweep: bool) -> AttemptOutcome:
@@ -39,7 +40,8 @@ def read_attempt_outcome(job: ScheduledJob, result: TaskResult, is_sweep: bool) 
         summary = create_failure_summary(result.reason)
     elif is_sweep and is_rerun_required(summary):
         restart_reason = f"unplanned faults: {summary['unplanned_faults']}"
-    return AttemptOutcome(summary, restart_reason, measure_progress(job) > job.start_progress)
+    has_progressed = measure_progress(job) > job.start_progress
+    return AttemptOutcome(summary, restart_reason, has_progressed, result.is_split)
 
 
 def count_attempt(
@@ -48,6 +50,9 @@ def count_attempt(
     """Record the attempt in `job`. Return the job's final summary, or None if it restarts."""
     if outcome.restart_reason is None:
         return outcome.summary
+    if outcome.is_split:
+        job.attempt_count = 0 if outcome.has_progressed else job.attempt_count - 1
+        return None
     if outcome.has_progressed:
         job.attempt_count = 0
     if job.attempt_count < (MAX_MACHINE_ATTEMPT_COUNT if has_machine_limit else MAX_ATTEMPT_COUNT):

@@ -20,7 +20,14 @@ from orbitsplit.experiment.execution.capacity import (
     check_memory,
     measure_machine,
 )
-from orbitsplit.experiment.execution.executor import Executor, Task, TaskKind, TaskResult
+from orbitsplit.experiment.execution.executor import (
+    Executor,
+    Task,
+    TaskKind,
+    TaskResult,
+    join_tasks,
+)
+from orbitsplit.experiment.execution.local_executor import LocalExecutor
 from orbitsplit.experiment.execution.size_prediction import predict_job_size
 from orbitsplit.experiment.execution.task_runner import (
     MAX_ATTEMPT_COUNT,
@@ -48,6 +55,7 @@ from orbitsplit.experiment.job.output_directory import (
     write_json,
 )
 from orbitsplit.experiment.job.saved_verdict import load_saved_verdict
+from orbitsplit.experiment.sweep.cohorts import CohortPlanner
 from orbitsplit.experiment.sweep.heartbeat import Activity, HeartbeatWriter, get_job_name
 from orbitsplit.experiment.sweep.input_monitor import InputMonitor
 from orbitsplit.experiment.sweep.job_order import JobOrder
@@ -109,6 +117,7 @@ class Scheduler:
     _key_indices: dict[str, int] = field(default_factory=dict)  # by `hosts_key`, as they appear
     _hosts_indices: dict[str, int] = field(default_factory=dict)  # those of the checked jobs
     _verification_counts: dict[str, int] = field(default_factory=dict)
+    _cohorts: CohortPlanner = field(default_factory=CohortPlanner)
     _has_current_figures: bool = False
     _has_large_model: bool = False  # in any job that was checked before the first one started
     _verification_error: str = ""  # of the machine, so it is no violation
@@ -306,9 +315,8 @@ class Scheduler:
     def _count_pending_jobs(self) -> int:
         return sum(job.state == "pending" for job in self._open_jobs)
 
-    def _start_task(self, job: ScheduledJob, task: Task) -> None:
+    def _register_task(self, job: ScheduledJob, task: Task) -> None:
         self._active[task] = job
-        self.executor.start_task(task)
 
     def _is_finished(self) -> bool:
         return not self._active
@@ -394,34 +402,63 @@ class Scheduler:
             self._accept_summary(job, job.summary or {})
 
     def _start_tasks(self, jobs: Sequence[ScheduledJob], checks: SweepChecks | None) -> None:
-        for kind, state in (("verify", "verifying"), ("job", "pending")):
+        stages: list[tuple[TaskKind, str]] = [("verify", "verifying"), ("job", "pending")]
+        for kind, state in stages:
             active_names = {job.name for task, job in self._active.items() if task.kind == kind}
             for job in jobs:
                 if job.state != state or job.name in active_names:
                     continue
                 if kind == "job" and checks and not checks.has_disk_space(job):
                     break
-                offer = self.create_task("job" if kind == "job" else "verify", job.directory, job)
-                if not (job.refusal or self.executor.has_capacity(offer)):
+                members = self._select_members(job, jobs) if kind == "job" else [job]
+                offers = [self.create_task(kind, member.directory, member) for member in members]
+                if not (job.refusal or self.executor.has_capacity(join_tasks(offers))):
                     break
-                if (task := self._acquire_job(job, offer)) is None:
+                tasks: list[Task] = []
+                for member, offer in zip(members, offers, strict=True):
+                    if member is job or not checks or checks.has_disk_space(member):
+                        tasks += filter(None, [self._prepare_task(member, offer)])
+                if not tasks:
                     continue
-                if kind == "job":
-                    reason = job.refusal or self._input_monitors[job.name].find_change()
-                    if job.stored.summary and job.continuation.action == "extend":
-                        if reason:
-                            self._skip_job(job, reason)  # It is still complete.
-                            continue
-                        job.undo = ExtensionUndo(job.directory)
-                    self._prepare_attempt(job)
-                    if reason:
-                        self._end_job(job, create_failure_summary(reason))
-                        continue
-                self._start_task(job, task)
-                if self.report and task.pending_count == 1:
+                self.executor.start_task(join_tasks(tasks))
+                is_last = tasks[0].pending_count == len(tasks)
+                if self.report and is_last:
                     self.executor.prepare_report()
-                if self.verify and task.pending_count == 1:  # `_read_verdict` then need not wait.
+                if self.verify and is_last:  # `_read_verdict` then need not wait.
                     importlib.import_module("orbitsplit.verify")
+
+    def _select_members(
+        self, job: ScheduledJob, jobs: Sequence[ScheduledJob]
+    ) -> list[ScheduledJob]:
+        """Return `job`, and those of `jobs` with which it forms a cohort."""
+        if not isinstance(self.executor, LocalExecutor):
+            return [job]
+        waiting_jobs = [other for other in jobs if other.state == "pending"]
+        running_count = sum(task.kind == "job" for task in self._active)
+        return self._cohorts.select_members(
+            job,
+            waiting_jobs,
+            running_count,
+            lambda member: self.create_task("job", member.directory, member),
+        )
+
+    def _prepare_task(self, job: ScheduledJob, offer: Task) -> Task | None:
+        """Return the task that must now start for `job`, unless the job has ended or is skipped."""
+        if (task := self._acquire_job(job, offer)) is None:
+            return None
+        if task.kind == "job":
+            reason = job.refusal or self._input_monitors[job.name].find_change()
+            if job.stored.summary and job.continuation.action == "extend":
+                if reason:
+                    self._skip_job(job, reason)  # It is still complete.
+                    return None
+                job.undo = ExtensionUndo(job.directory)
+            self._prepare_attempt(job)
+            if reason:
+                self._end_job(job, create_failure_summary(reason))
+                return None
+        self._register_task(job, task)
+        return task
 
     def _start_figures(self, sweep_directory: Path) -> bool:
         """Start the task and return True if only verifications are left, and it fits beside them."""
@@ -481,6 +518,7 @@ class Scheduler:
 
     def _end_attempt(self, job: ScheduledJob, result: TaskResult) -> None:
         job.was_preempted |= result.is_preempted
+        self._cohorts.record_result(job, result)
         if result.is_out_of_memory:
             result = limit_memory(job, result)
         if result.outcome == "invalid_input" and not self.is_sweep and is_refusable(job, result):

@@ -218,6 +218,12 @@ class Runtime(Section):
             description="Longest wall time between checkpoints, from which `--resume` continues. A job that ends within seven eighths of it takes none.",
         ),
     ] = 45.0
+    cohort_size: Annotated[
+        PositiveInteger | Literal["auto"],
+        Meta(
+            description="The most jobs of a sweep that share one execution of the protocol, as a [cohort](commands.md#cohorts). `auto` takes up to 8, but leaves no core idle for that. 1 turns cohorts off."
+        ),
+    ] = "auto"
 
     def get_reader_rules(self) -> ReaderRules:
         return ReaderRules(self.strict_inputs, self.reader_format, self.learning_format)

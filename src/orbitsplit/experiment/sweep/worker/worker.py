@@ -460,10 +460,10 @@ class Worker(Scheduler, abc.ABC):
                 return None
         return super()._acquire_job(job, task)
 
-    def _start_task(self, job: ScheduledJob, task: Task) -> None:
+    def _register_task(self, job: ScheduledJob, task: Task) -> None:
         held = self._held[job.name]
         held.task, held.has_new_artifacts = task, held.has_new_artifacts or task.kind == "job"
-        super()._start_task(job, task)
+        super()._register_task(job, task)
 
     def _wait_for_results(self) -> list[TaskResult]:
         """No task is judged while the data files are out of reach, and none fails because they were."""
