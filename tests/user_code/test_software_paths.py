@@ -79,3 +79,12 @@ def test_job_sees_no_gpu(tmp_path):
     """With one, autograd would fail in the workers, which are forked after the model's checks."""
     header = "import os\nassert os.environ['CUDA_VISIBLE_DEVICES'] == ''"
     run_header(tmp_path, header, {"CUDA_VISIBLE_DEVICES": "0"})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no event reports a native open")
+def test_change_of_a_cached_file_that_only_a_subprocess_reads_is_noticed(tmp_path):
+    path = write_files(tmp_path / "cache", {"gain.txt": "1"}) / "gain.txt"
+    header, variables = f"import os\nos.system('cat {path}')", {"HF_HOME": path.parent}
+    run_header(tmp_path, header, variables)
+    path.write_text("2")
+    run_header(tmp_path, header, variables, "--resume", exit_status=2)
