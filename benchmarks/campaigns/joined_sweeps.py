@@ -107,6 +107,8 @@ class Machine:
 class Schedule:
     """One sweep. Its jobs may publish more versions as the faults pass, so that none comes late."""
 
+    KINDS = ("plain", "extension", "report", "exclusive_end")
+
     def __init__(
         self,
         campaign: Campaign,
@@ -116,10 +118,11 @@ class Schedule:
     ) -> None:
         self._campaign, self._arguments, self._stack = campaign, arguments, stack
         self._random = random.Random(seed)
-        self._kind = ("plain", "extension", "report", "exclusive_end")[seed % 4]
+        self._kind = self.KINDS[seed % 4]
         self.directory = campaign.directory / f"seed-{seed}"
         self._disk = stack.enter_context(mount_disk(self.directory / "shared"))
         self.output = self._disk / "sweep"
+        self.store_directory = self.output / ".orbitsplit-leases"
         self._gate = VersionGate(self.directory / "gate")
         self._machines: list[Machine] = []
         self._timers: list[tuple[Callable[[], bool], Callable[[], None]]] = []
@@ -161,7 +164,7 @@ class Schedule:
         path = {"report": "report.html", "extension": "jobs/seed-1/notes.txt"}.get(self._kind, "")
         if not (self.output / path).exists():
             self.defects.append(f"it lacks {path}")
-        for entry in read_log_entries(self.output / ".orbitsplit-leases"):
+        for entry in read_log_entries(self.store_directory):
             self.counts["expiry_count"] += entry.get("reason") == "lost"
             self.counts["claim_count"] += sum(map(bool, entry.get("job_names", ()))) * (
                 entry["entry"] == "Claimed"
@@ -199,14 +202,21 @@ class Schedule:
             if self._random.random() < 0.3:  # It then has room for only some of the jobs.
                 core = self._random.choice(sorted(os.sched_getaffinity(0)))
                 program = ["taskset", "-c", str(core), *program]
-            disk = machine.mount_point if self._arguments.storage else self._disk
-            command = [*program, str(disk / "sweep"), *self._format_command(disk, "--join")[3:]]
+            command = [*program, *self._list_arguments(machine)]
             environment = self._gate.environment | {"TMPDIR": str(machine.disk)}
             machine.job = Job(machine.control_directory, command, 0, environment)
             machine.is_paused = False
 
+    def _list_arguments(self, machine: Machine) -> list[str]:
+        """Return those of `faulty_machine.py` after the control directory."""
+        disk = machine.mount_point if self._arguments.storage else self._disk
+        return [str(disk / "sweep"), *self._format_command(disk, "--join")[3:]]
+
     def _list_live_machines(self) -> list[Machine]:
         return [machine for machine in self._machines if machine.job]
+
+    def _list_live_workers(self) -> list[Machine]:
+        return self._list_live_machines()
 
     def _inject_fault(self, fault: str) -> None:
         machine = self._random.choice(self._list_live_machines() or self._machines)
@@ -243,7 +253,7 @@ class Schedule:
 
     def _has_joined(self, machine: Machine) -> bool:
         """Before that, a command cannot tell an absent mount from a wrong path."""
-        pids = (entry.get("pid") for entry in read_log_entries(self.output / ".orbitsplit-leases"))
+        pids = (entry.get("pid") for entry in read_log_entries(self.store_directory))
         return bool(machine.job and machine.job.process.pid in pids)
 
     def _damage_job(self) -> None:
@@ -279,7 +289,7 @@ class Schedule:
         is_over = self._create_timeout(LEASE_TIMEOUT_S * self._random.uniform(1.2, 2.5))
 
         def can_continue() -> bool:
-            has_others = any(not other.is_paused for other in self._list_live_machines())
+            has_others = any(not other.is_paused for other in self._list_live_workers())
             return is_over() and not (is_long and has_others and len(self._summaries) < JOB_COUNT)
 
         self._timers.append((can_continue, partial(machine.signal_processes, signal.SIGCONT)))
@@ -366,11 +376,15 @@ class Schedule:
 
 
 def run_schedule(
-    campaign: Campaign, arguments: argparse.Namespace, expected: Results, seed: int
+    schedule_type: type[Schedule],
+    campaign: Campaign,
+    arguments: argparse.Namespace,
+    expected: Results,
+    seed: int,
 ) -> Counter[str]:
     started_s = time.monotonic()
     with contextlib.ExitStack() as stack:
-        schedule = Schedule(campaign, arguments, seed, stack)
+        schedule = schedule_type(campaign, arguments, seed, stack)
         schedule.run_sweep()
         if not schedule.defects:
             schedule.check_sweep(expected)
@@ -381,22 +395,26 @@ def run_schedule(
     return schedule.counts + Counter(passed_count=not schedule.defects)
 
 
-def main() -> None:
-    parser = create_parser(__doc__, TINY_SCENARIO_PATH)
-    parser.set_defaults(processes=1, timeout_s=300)
+def main(description: str | None = __doc__, schedule_type: type[Schedule] = Schedule) -> None:
+    is_joined = schedule_type is Schedule
+    parser = create_parser(description, TINY_SCENARIO_PATH)
+    parser.set_defaults(processes=1, timeout_s=300, storage=False)
     parser.add_argument("--seeds", type=int, default=200)
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--faults", nargs="+", choices=FAULTS, default=FAULTS)
-    parser.add_argument("--storage", action="store_true", help="Add the faults of storage.")
+    if is_joined:
+        parser.add_argument("--storage", action="store_true", help="Add the faults of storage.")
     parser.add_argument("--without-fencing", action="store_true", help="The campaign must fail.")
     arguments = parser.parse_args()
     if NAMESPACE_VARIABLE not in os.environ:
         command = ["unshare", "--map-root-user", "--mount", sys.executable, *sys.argv]
         os.execvpe("unshare", command, os.environ | {NAMESPACE_VARIABLE: "1"})
     with open_campaign(arguments) as campaign:
-        expected = run_undisturbed_sweeps(campaign, arguments.scenario, arguments.storage)
+        expected = run_undisturbed_sweeps(
+            campaign, arguments.scenario, arguments.storage or not is_joined
+        )
         counts = campaign.map_jobs(
-            partial(run_schedule, campaign, arguments, expected),
+            partial(run_schedule, schedule_type, campaign, arguments, expected),
             range(arguments.first_seed, arguments.first_seed + arguments.seeds),
         )
         print_result(schedule_count=len(counts), **sum(counts, Counter[str]()))

@@ -23,3 +23,8 @@ def test_campaign_fails_without_the_fencing(run_campaign):  # noqa: F811
 def test_sweeps_survive_faults_of_storage(run_campaign, arguments):  # noqa: F811
     *_, total = run_campaign(*arguments, "--seeds=1", "--first-seed=1001")
     assert total["passed_count"] == 1
+
+
+def test_store_sweeps_have_the_undisturbed_results(run_campaign):  # noqa: F811
+    *_, total = run_campaign("store_sweeps", "--seeds=2", "--parallel=2")
+    assert total["passed_count"] == 2

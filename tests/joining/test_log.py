@@ -150,6 +150,13 @@ def test_commit_survives_the_damage_of_any_byte():
         SweepLog(store).read_entries()
 
 
+def test_deleted_commit_is_not_written_again():
+    claim_job(join_sweep(store := MemoryStore(), "a"), "a")
+    store.delete_object("log/000000000")
+    with pytest.raises(InputError, match="log/000000000 is absent"):
+        join_sweep(store, "b")
+
+
 class PausingStore:
     """Runs one thread at a time. Before each call, a seeded choice can pause it for any others."""
 
@@ -193,6 +200,10 @@ class PausingStore:
     def read_object(self, key):
         self._pause()
         return self.store.read_object(key)
+
+    def list_keys(self, prefix, start_after):
+        self._pause()
+        return self.store.list_keys(prefix, start_after)
 
     def _pause(self):
         if turn := self._turns.get(threading.current_thread()):  # Others only read ahead.

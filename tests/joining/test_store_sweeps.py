@@ -155,6 +155,18 @@ def test_damaged_result_runs_again(study):
     study.assert_undisturbed_result()
 
 
+@pytest.mark.parametrize("pattern", ["submissions/*", "snapshots/*.packs/*"])
+def test_damaged_input_is_submitted_again(study, pattern):
+    write_files(study.directory, {"strategy.py": format_strategy("", "1")})
+    study.write_sweep([1], 1, STRATEGY_SETTINGS)
+    submit_jobs(study)
+    next(study.store.glob(f"private/{pattern}")).unlink()
+    worker = study.start_worker()
+    worker.wait_until(lambda: study.read_entries("submissionrejected"))
+    assert install_results(study).verdict.passed
+    worker.expect_exit(0)
+
+
 def test_submitter_without_a_worker_is_retryable(study):
     study.write_sweep([1], 1)
     assert (

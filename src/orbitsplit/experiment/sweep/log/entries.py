@@ -112,6 +112,12 @@ class ResultRejected(_Entry, frozen=True):
     epoch: int
 
 
+class SubmissionRejected(_Entry, frozen=True):
+    """An object of that submission is damaged, so the submitter must upload its open jobs again."""
+
+    submission_id: str
+
+
 Entry = (
     SweepOpened
     | SweepClosed
@@ -126,4 +132,5 @@ Entry = (
     | Released
     | Published
     | ResultRejected
+    | SubmissionRejected
 )

@@ -22,6 +22,7 @@ from orbitsplit.experiment.sweep.log.entries import (
     Published,
     Released,
     ResultRejected,
+    SubmissionRejected,
     SweepClosed,
     SweepOpened,
 )
@@ -81,6 +82,7 @@ class SweepState:
     leases: dict[str, Lease] = field(default_factory=dict)
     results: dict[str, Published] = field(default_factory=dict)  # the last, of any generation
     claimed_names: set[str] = field(default_factory=set)  # in any generation
+    rejected_ids: set[str] = field(default_factory=set)  # of submissions
     # The job of each change. A reader keeps its index in this list, and so scans no other job.
     changed_names: list[str] = field(default_factory=list)
 
@@ -127,6 +129,8 @@ class SweepState:
             case ResultRejected():
                 result = self.get_result(entry.job_name)
                 return result is not None and result.epoch == entry.epoch
+            case SubmissionRejected():
+                return entry.submission_id not in self.rejected_ids
             case Joined():
                 is_new = entry.worker_id not in self.workers
                 return is_new and entry.generation_id == self.generation_id
@@ -179,6 +183,8 @@ class SweepState:
                 job, key = self.jobs[entry.job_name], self.results.pop(entry.job_name).manifest_key
                 job.base_keys = [other for other in job.base_keys if other != key]
                 self._set_status(entry.job_name, "open")
+            case SubmissionRejected():
+                self.rejected_ids.add(entry.submission_id)
             case Joined():
                 self.workers[entry.worker_id] = WorkerState(entry)
                 self.platform = _complete_platform(self.platform, entry.platform)

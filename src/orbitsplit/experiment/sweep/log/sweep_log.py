@@ -40,7 +40,10 @@ class SweepLog:
         last = self._read_commit(self.commit_count - 1) if self.commit_count else Commit("", [])
         if last is None or last.commit_id != self._last_id:
             self.state, self.commit_count, self._last_id = SweepState(), 0, ""
+        is_first_read = not self.commit_count
         self._read_new_commits()
+        if is_first_read:
+            self._require_all_commits()
 
     def append_entries(self, create_entries: Callable[[SweepState], Sequence[Entry]]) -> bool:
         """Commit the result of `create_entries`. Return False once the state accepts none of it."""
@@ -58,6 +61,18 @@ class SweepLog:
         """Return False if the state refuses `entry`, or if `commit_count` is not `expected_count`."""
         return self.append_entries(
             lambda _: [entry] if expected_count in (None, self.commit_count) else []
+        )
+
+    def _require_all_commits(self) -> None:
+        """A writer that took the index of a deleted commit would give the log a second history."""
+        key = format_log_key(count := self.commit_count)
+        if self.store.list_keys(LOG_PREFIX, start_after=key) and self._read_commit(count) is None:
+            raise self._create_damage_error(f"{key} is absent")
+
+    def _create_damage_error(self, cause: str) -> InputError:
+        return InputError(
+            f"{cause}. End the sweep's commands, and delete {self.store.url}. "
+            "The jobs that are installed in the output directory are kept."
         )
 
     def _read_new_commits(self) -> list[str]:
@@ -89,10 +104,7 @@ class SweepLog:
         except ObjectNotFoundError:
             return None
         except DamagedObjectError as error:
-            raise InputError(
-                f"{error}. End the sweep's commands, and delete {self.store.url}. "
-                "The jobs that are installed in the output directory are kept."
-            ) from error
+            raise self._create_damage_error(str(error)) from error
 
     def _apply_commit(self, commit: Commit) -> None:
         self._last_id = None  # If a signal interrupts this call, the next read starts again.

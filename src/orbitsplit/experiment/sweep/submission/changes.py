@@ -18,18 +18,21 @@ Change = Literal["none", "add", "change_limit"]
 def choose_change(
     state: SweepState, name: str, submitted: Mapping[str, str] | None, requested: Mapping[str, str]
 ) -> Change | Refusal:
-    """`submitted` has the inputs of the store's job `name`, if it has one.
+    """`submitted` has the inputs of the store's job `name`, or None if they are absent or damaged.
 
     An unchanged job keeps its result, even a failure, so that a complete sweep needs no worker.
     """
-    if submitted is None:
+    job, result = state.jobs.get(name), state.get_result(name)
+    if job is None or (submitted is None and job.digest != compute_job_digest(requested)):
         return "add"
-    job, result = state.jobs[name], state.get_result(name)
+    if submitted is None:
+        return "none" if result else "change_limit"
     has_failed = bool(result and result.failure)
     differences = format_differences(omit_runtime(submitted), omit_runtime(requested))
     if not differences:
+        is_rejected = job.status == "open" and job.submission_id in state.rejected_ids
         is_retried = has_failed and format_differences(submitted, requested)
-        return "change_limit" if is_retried else "none"
+        return "change_limit" if is_retried or is_rejected else "none"
     conflicts = format_conflicts(submitted, requested)
     if conflicts and compute_job_digest(requested) != job.digest:
         if name in state.results and not state.results[name].failure:

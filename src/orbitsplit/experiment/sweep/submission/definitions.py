@@ -11,7 +11,14 @@ import msgspec
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.execution.executor import DiskSize, JobSize
 from orbitsplit.experiment.job.continuation.job_snapshot import JobSnapshot, SnapshotStore
-from orbitsplit.experiment.store import PRIVATE_PREFIX, Store, download_directory, upload_directory
+from orbitsplit.experiment.store import (
+    PRIVATE_PREFIX,
+    DamagedObjectError,
+    ObjectNotFoundError,
+    Store,
+    download_directory,
+    upload_directory,
+)
 from orbitsplit.experiment.sweep.log.encoding import decode_object, encode_object
 from orbitsplit.experiment.sweep.scheduled_job import ScheduledJob
 from orbitsplit.records.file_digests import hash_input
@@ -54,7 +61,11 @@ def create_private_key(kind: str) -> str:
 
 
 def read_submission(store: Store, submission_id: str) -> Submission:
-    return decode_object(store.read_object(submission_id), Submission, submission_id)
+    """Raise DamagedObjectError if it is absent or damaged."""
+    try:
+        return decode_object(store.read_object(submission_id), Submission, submission_id)
+    except ObjectNotFoundError as error:
+        raise DamagedObjectError(str(error)) from error
 
 
 def upload_submission(

@@ -4,11 +4,12 @@ import contextlib
 import errno
 import logging
 import time
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from functools import partial
 
 from orbitsplit.backends.build_identity import SOURCE_DIGEST
-from orbitsplit.errors import InputError, JobError, is_caused_by_storage
+from orbitsplit.errors import InputError, is_caused_by_storage
 from orbitsplit.experiment.execution.capacity import MIN_STANDING_HOST_COUNT, measure_machine
 from orbitsplit.experiment.job.transfer import list_defects, upload_result
 from orbitsplit.experiment.store import (
@@ -21,14 +22,14 @@ from orbitsplit.experiment.store import (
     open_store,
     require_trusted_directory,
 )
-from orbitsplit.experiment.sweep.log.entries import Entry
+from orbitsplit.experiment.sweep.log.entries import Entry, SubmissionRejected
 from orbitsplit.experiment.sweep.log.state import SweepState
 from orbitsplit.experiment.sweep.log.sweep_log import SweepLog
 from orbitsplit.experiment.sweep.platform_choice import find_machine_record
 from orbitsplit.experiment.sweep.retries import create_failure_summary
 from orbitsplit.experiment.sweep.scheduled_job import ProgressCallback, ScheduledJob
 from orbitsplit.experiment.sweep.scheduler import fit_process_limit
-from orbitsplit.experiment.sweep.submission.definitions import JobLoader
+from orbitsplit.experiment.sweep.submission.definitions import JobLoader, Submission
 from orbitsplit.experiment.sweep.worker.checks import WorkerChecks
 from orbitsplit.experiment.sweep.worker.held_job import HeldJob
 from orbitsplit.experiment.sweep.worker.lease_actions import Phase
@@ -63,8 +64,6 @@ def run_worker(
         supervisor.run_sessions(partial(_run_session, supervisor, store, progress_callback))
     except StoreDeniedError as error:
         raise InputError(f"the store denies access: {error}") from error
-    except DamagedObjectError as error:
-        raise JobError(f"{store.url}: {error}. Submit the sweep to another location.") from error
 
 
 def _run_session(
@@ -77,16 +76,11 @@ def _run_session(
     loader = session.stack.enter_context(contextlib.closing(JobLoader(store, directory / "inputs")))
     outages = OutageMonitor(store.url, directory, Runtime())
     log = SweepLog(store)
-    while not outages.retry_call(partial(_read_log, log)):
+    while not (submission := outages.retry_call(partial(_find_submission, log, loader))):
+        if log.state.is_complete():
+            return
         time.sleep(SUBMISSION_POLL_INTERVAL_S)
-    if log.state.is_complete():
-        return
-    if log.state.source_digest != SOURCE_DIGEST:
-        raise InputError(f"cannot join {store.url}: its sweep has another version of orbitsplit")
-    first_name = min(log.state.open_names)
-    submission_id = log.state.jobs[first_name].submission_id
-    submission = outages.retry_call(partial(loader.read_submission, submission_id))
-    runtime = submission.jobs[first_name].load_scenario().runtime
+    runtime = next(iter(submission.jobs.values())).load_scenario().runtime
     supervisor.lease_timeout_s = runtime.lease_timeout_s
     outages = OutageMonitor(store.url, directory, runtime)
     membership = outages.retry_call(partial(supervisor.create_membership, session, log))
@@ -114,14 +108,33 @@ def _run_session(
     worker.run_jobs(None, WorkerChecks(worker, [], directory))
 
 
-def _read_log(log: SweepLog) -> bool:
-    """Return whether the store has a sweep with an open job, or a complete one."""
+def _find_submission(log: SweepLog, loader: JobLoader) -> Submission | None:
+    """Return that of an open job, whose options the worker takes."""
     if not is_prepared(log.store):
-        return False
+        return None
     if isinstance(log.store, DirectoryStore):
         require_trusted_directory(log.store.directory)
     log.read_entries()
-    return bool(log.state.open_names) or log.state.is_complete()
+    state = log.state
+    if state.open_names and state.source_digest != SOURCE_DIGEST:
+        raise InputError(
+            f"cannot join {log.store.url}: its sweep has another version of orbitsplit"
+        )
+    for submission_id in {
+        state.jobs[name].submission_id for name in state.open_names
+    } - state.rejected_ids:
+        with _reject_damaged_submission(log, submission_id):
+            return loader.read_submission(submission_id)
+    return None
+
+
+@contextlib.contextmanager
+def _reject_damaged_submission(log: SweepLog, submission_id: str) -> Iterator[None]:
+    try:
+        yield
+    except DamagedObjectError as error:
+        _logger.warning("Waiting for `sweep --store` to submit the jobs again: %s", error)
+        log.append_entry(SubmissionRejected(submission_id))
 
 
 @dataclass(kw_only=True)
@@ -136,14 +149,18 @@ class StoreWorker(Worker):
         assert isinstance(jobs, list)
         submission_id, index = self._loaded_jobs.get(name, ("", len(jobs)))
         current_id = state.jobs[name].submission_id
-        if name in state.open_names and submission_id != current_id and name not in self._held:
-            directory = self.local_directory / layout.JOB_DIRECTORY / name
-            jobs[index : index + 1] = [job := self.loader.load_job(current_id, name, directory)]
-            job.expected_platform = state.platform
-            job.instruction_set = state.platform.instruction_set if state.platform else ""
-            self._loaded_jobs[name] = current_id, index
-            self._add_job(job)
-        return jobs[index] if index < len(jobs) else None
+        if submission_id == current_id or name in self._held or name not in state.open_names:
+            return jobs[index] if submission_id else None
+        if current_id not in state.rejected_ids:
+            with _reject_damaged_submission(self.log, current_id):
+                directory = self.local_directory / layout.JOB_DIRECTORY / name
+                jobs[index : index + 1] = [job := self.loader.load_job(current_id, name, directory)]
+                job.expected_platform = state.platform
+                job.instruction_set = state.platform.instruction_set if state.platform else ""
+                self._loaded_jobs[name] = current_id, index
+                self._add_job(job)
+                return job
+        return None
 
     def _start_fetch(self, held: HeldJob) -> None:
         """The records are those of the job's last result, or else those that were submitted."""

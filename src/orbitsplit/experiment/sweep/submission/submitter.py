@@ -33,7 +33,6 @@ from orbitsplit.experiment.job.transfer import ResultDefectError, upload_stored_
 from orbitsplit.experiment.store import (
     DamagedObjectError,
     DirectoryStore,
-    ObjectNotFoundError,
     Store,
     StoreDeniedError,
     prepare_store,
@@ -86,7 +85,7 @@ class Submitter(Scheduler):
     pinned_platform: Platform | None = None  # Without one, the first worker's applies.
     _remote: dict[str, ScheduledJob] = field(default_factory=dict, init=False)  # not yet installed
     _stale_names: set[str] = field(default_factory=set, init=False)
-    _submissions: dict[str, Submission] = field(default_factory=dict, init=False)
+    _submissions: dict[str, Submission | None] = field(default_factory=dict, init=False)
     _rejection_counts: Counter[str] = field(default_factory=Counter, init=False)
 
     def __post_init__(self) -> None:
@@ -102,7 +101,7 @@ class Submitter(Scheduler):
         self._outages = OutageMonitor(self.store.url, self.cache_directory, runtime)
         self._stager = ResultStager(self.store, self.cache_directory / "staging")
         self.stack.callback(self._stager.close)
-        self._is_submitted, self._change_count = False, 0
+        self._rejected_count, self._change_count = -1, 0  # in the log, at the last submission
         self._worker_s, self._retry_s = time.monotonic(), -math.inf
         try:
             self._outages.retry_call(partial(prepare_store, self.store))
@@ -121,7 +120,7 @@ class Submitter(Scheduler):
 
     def _choose_changes(self, state: SweepState) -> dict[str, Change]:
         changes: dict[str, Change] = {}
-        for job in (job for job in self.jobs if job.state == "pending" and not job.refusal):
+        for job in self._list_unfinished_jobs():
             change = choose_change(state, job.name, self._read_submitted_inputs(job), job.inputs)
             if isinstance(change, Refusal):
                 raise self._create_refusal(job, change)
@@ -134,15 +133,21 @@ class Submitter(Scheduler):
             )
         return changes
 
+    def _list_unfinished_jobs(self) -> list[ScheduledJob]:
+        return [
+            job for job in self._open_jobs if job.state in ("pending", "leased") and not job.refusal
+        ]
+
     def _read_submitted_inputs(self, job: ScheduledJob) -> dict[str, str] | None:
         if (entry := self.log.state.jobs.get(job.name)) is None:
             return None
         if (key := entry.submission_id) not in self._submissions:
             try:
                 self._submissions[key] = read_submission(self.store, key)
-            except (DamagedObjectError, ObjectNotFoundError) as error:
-                raise InputError(f"{error}. Submit the sweep to another location.") from error
-        return self._submissions[key].jobs[job.name].inputs
+            except DamagedObjectError:
+                self._submissions[key] = None
+        submission = self._submissions[key]
+        return submission.jobs[job.name].inputs if submission else None
 
     def _create_refusal(self, job: ScheduledJob, refusal: Refusal) -> InputError:
         return InputError(
@@ -153,9 +158,9 @@ class Submitter(Scheduler):
     def _submit_jobs(self) -> None:
         """The objects precede the entries. They are uploaded again only if the log gains other changes."""
         uploaded: dict[str, Entry] = {}
-        data_keys = {
-            name: key for item in self._submissions.values() for name, key in item.data_keys.items()
-        }
+        rejected_count = len(self.log.state.rejected_ids)
+        submissions = () if rejected_count else filter(None, self._submissions.values())
+        data_keys = {name: key for item in submissions for name, key in item.data_keys.items()}
 
         def create_entries(state: SweepState) -> list[Entry]:
             changes = self._choose_changes(state)
@@ -172,10 +177,8 @@ class Submitter(Scheduler):
             return [*entries, SweepClosed()]
 
         self._outages.retry_call(partial(self.log.append_entries, create_entries))
-        self._remote = {
-            job.name: job for job in self.jobs if job.state == "pending" and not job.refusal
-        }
-        self._stale_names, self._is_submitted = set(self._remote), True
+        self._remote = {job.name: job for job in self._list_unfinished_jobs()}
+        self._stale_names, self._rejected_count = set(self._remote), rejected_count
         self._worker_s = time.monotonic()
 
     def _upload_jobs(
@@ -196,7 +199,7 @@ class Submitter(Scheduler):
         return entries
 
     def _update_jobs(self) -> None:
-        if not self._is_submitted:
+        if self._rejected_count != len(self.log.state.rejected_ids):
             self._submit_jobs()
         for result, call in self._stager.list_ended_results():
             self._stale_names.add(result.job_name)
@@ -259,6 +262,7 @@ class Submitter(Scheduler):
                 self.log.append_entry(ResultRejected(job.name, result.epoch))
                 self._rejection_counts[job.name] += 1
                 job.restart_reasons.append(failure)
+                self._rejected_count = -1  # The job's submission may be damaged too.
                 return
         has_verdict = is_staged and self._install_records(job, result)
         del self._remote[job.name]
