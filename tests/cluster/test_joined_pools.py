@@ -22,6 +22,7 @@ from orbitsplit.backends.remote import wire
 from orbitsplit.backends.transport import receive_exactly
 from orbitsplit.experiment.sweep.pooling import access
 from orbitsplit.experiment.sweep.pooling.executor import PoolState
+from orbitsplit.records.layout import CHECKPOINT_REQUEST_FILE, STATUS_FILE
 
 
 @pytest.fixture
@@ -55,6 +56,17 @@ def find_local_job(directory):
     return next(directory.glob("orbitsplit-jobs-*/jobs/long"), None)
 
 
+def read_round_counts(directory):
+    """Return those of the job with the most machines."""
+    paths = directory.glob("orbitsplit-jobs-*/*/pools-*.report")
+    counts = [msgspec.json.decode(path.read_bytes())["round_counts"] for path in paths]
+    return max(counts, key=len, default={})
+
+
+def has_connected_pool(directory):
+    return len(read_round_counts(directory)) > 1
+
+
 def find_pool_address(study):
     for path in study.glob("out/.*/private/pools/*/[0-9]*"):
         with contextlib.suppress(FileNotFoundError):  # Its writer has replaced it.
@@ -86,13 +98,7 @@ def test_idle_command_computes_rounds_until_it_is_killed(
         with pytest.raises(OSError):
             receive_exactly(stream, wire.TOKEN_BYTES)
 
-    def is_connected():
-        paths = directory.glob("orbitsplit-jobs-*/*/pools-*.report")
-        return any(
-            len(msgspec.json.decode(path.read_bytes())["round_counts"]) > 1 for path in paths
-        )
-
-    wait_until(is_connected)
+    wait_until(lambda: has_connected_pool(directory))
     version_gate.allow_versions(15)
     wait_for_version(job_directory, 6)
     kill_tree(helper.pid, signal.SIGKILL)
@@ -101,6 +107,31 @@ def test_idle_command_computes_rounds_until_it_is_killed(
     assert owner.wait(WAIT_TIMEOUT_S) == 0
     assert_same_records(study / "out/jobs/long", expected)
     assert sum(count_remote_rounds(load_run(study / "out/jobs/long").summary)) > 0
+
+
+def test_job_trains_ahead_on_standing_hosts_once_it_has_a_helper(
+    start_command, scenario_path, version_gate, tmp_path
+):
+    study = write_sweep(tmp_path / "study", scenario_path)
+    version_gate.allow_versions(2)
+    owner, directory = start_command(study, {})
+    wait_for_version(job_directory := wait_until(lambda: find_local_job(directory)), 2)
+    wait_until(lambda: (study / "out/jobs/short/summary.json").exists())
+    start_command(study, {})
+    wait_until(lambda: has_connected_pool(directory))
+    (job_directory / CHECKPOINT_REQUEST_FILE).touch()  # The dry run begins there.
+    for _ in range(2):  # The job reads that file after it has written its status.
+        (job_directory / STATUS_FILE).unlink()
+        wait_until((job_directory / STATUS_FILE).exists)
+    version_gate.allow_versions(4)
+    relay_count = load_run(job_directory).node_table.relay_count
+    # The job itself has requested rounds on five versions, and one version's may be repeated.
+    wait_until(lambda: sum(read_round_counts(directory).values()) > 6 * relay_count)
+    version_gate.allow_versions()
+    expected = run_locally(study / "job.toml", tmp_path / "local", [])
+    assert owner.wait(WAIT_TIMEOUT_S) == 0
+    assert_same_records(study / "out/jobs/long", expected)
+    assert load_run(study / "out/jobs/long").summary["speculated_round_count"] > 0
 
 
 @pytest.mark.parametrize(

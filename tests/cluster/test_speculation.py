@@ -12,7 +12,8 @@ from msgspec.structs import replace
 from orbitsplit import load_scenario
 from orbitsplit.backends.host_files import RunFiles
 from orbitsplit.backends.in_process import InProcessBackend
-from orbitsplit.backends.speculation import speculator
+from orbitsplit.backends.speculation import control, speculator
+from orbitsplit.backends.speculation.control import Origin, SpeculationControl
 from orbitsplit.backends.speculation.dry_run import ExpectedManifest, simulate_timeline
 from orbitsplit.backends.speculation.round_cache import RoundCache
 from orbitsplit.backends.speculation.speculator import VersionChain, can_speculate
@@ -166,14 +167,14 @@ def test_speculation_ends_before_the_archive_exceeds_its_memory(
     assert not speculate_job(world, job, list_dry_frames(world, job))[0].is_useful
 
 
-def create_round(digest=b"a", back_seed=0):
+def create_round(digest=b"a", back_seed=0, **fields):
     plan = RoundPlan(0, 0, 0, back_seed, {}, [[0]], {}, True)
-    return PendingRound(Mock(is_closed=False), RoundRequest(0, digest, plan, True))
+    return PendingRound(Mock(is_closed=False), RoundRequest(0, digest, plan, True, **fields))
 
 
 def test_only_equal_requests_share_a_result():
     cache = RoundCache((routed := []).append, max_round_count=4)
-    first, waiting, late = create_round(), create_round(), create_round()
+    first, waiting, late = create_round(is_speculative=True), create_round(due_us=5), create_round()
     others = [create_round(digest=b"b"), create_round(back_seed=1)]
     for entry in (first, waiting, late, *others):
         cache.add_round(entry)
@@ -188,7 +189,46 @@ def test_only_equal_requests_share_a_result():
 
 def test_round_of_a_closed_client_is_requested_again():
     cache = RoundCache((routed := []).append, max_round_count=4)
+    cache.add_round(create_round(digest=b"b", is_speculative=True))
     cache.add_round(first := create_round())
     first.client.is_closed = True
     cache.add_round(create_round())
-    assert [entry.client.is_closed for entry in routed] == [True, False]
+    assert [entry.client.is_closed for entry in routed] == [False, True, False]
+
+
+def test_cache_holds_no_result_without_a_speculator():
+    cache = RoundCache((routed := []).append, max_round_count=4)
+    cache.add_round(before := create_round())
+    cache.add_round(speculative := create_round(is_speculative=True))
+    routed[1].client.send_frame("result", [b"payload"])
+    speculative.client.is_closed = True
+    cache.add_round(after := create_round())
+    assert (routed[0], routed[2], cache.hit_count) == (before, after, 0)
+
+
+def test_sweeps_job_speculates_from_a_recent_checkpoint_while_it_has_spare_cores(
+    scenario_path, monkeypatch
+):
+    machine = SimpleNamespace(core_share=2, addresses={}, origin=Origin("", 0))
+    monkeypatch.setattr(control, "Speculator", create_speculator := Mock())
+    monkeypatch.setattr(control, "count_cores", lambda: 4)
+    monkeypatch.setattr(control, "count_core_share", lambda: machine.core_share)
+    pools = Mock(read_pool_list=lambda: machine)
+    subject = SpeculationControl(create_world(scenario_path), pools, 0, 0, lambda: machine.origin)
+    (process := create_speculator.return_value).has_ended = False
+
+    def count_starts_and_stops(version_count, **changes):
+        vars(machine).update(changes)
+        subject.update_speculator(version_count)
+        return create_speculator.call_count, process.close.call_count
+
+    assert count_starts_and_stops(0) == (0, 0)
+    assert count_starts_and_stops(1, core_share=4) == (0, 0)  # It is alone, but has no helper.
+    assert count_starts_and_stops(2, addresses={"helper": ()}) == (0, 0)  # Its start is too old.
+    assert count_starts_and_stops(3, origin=Origin("saved", 2)) == (1, 0)
+    assert create_speculator.call_args.args[-1] == "saved"
+    assert count_starts_and_stops(4, core_share=2) == (1, 1)
+    assert count_starts_and_stops(5, core_share=8, origin=Origin("later", 5)) == (2, 1)
+    process.has_ended = True
+    assert count_starts_and_stops(6, core_share=2) == (2, 1)
+    assert count_starts_and_stops(6, core_share=8) == (2, 1)

@@ -159,6 +159,7 @@ class StandingSpawner:
             calls_plugins = write_assignment(path, assignment, includes_learner=not has_own_pool)
             write_pool_settings(self._job_directory, remote_pools)
             self._pool = self._start_pool(remote_pools) if has_own_pool else None
+        self.pool_directory = self._job_directory if has_own_pool else directory
         self.start_request = StartJob(job_id, True, has_own_pool, calls_plugins)
         create_history_logs(world, len(placement.group_hosts), run_directory)
         self._streams: list[socket.socket] = []

@@ -55,11 +55,16 @@ class RemotePools(msgspec.Struct):
     access: PoolAccess
     list_path: bytes
     hang_timeout_s: float
-    cached_round_count: int  # 0 unless the job speculates
+    cached_round_count: int  # 0 unless the job can speculate
 
     @property
     def report_path(self) -> Path:
         return Path(os.fsdecode(self.list_path)).with_suffix(".report")
+
+    def read_pool_list(self) -> PoolList:
+        with contextlib.suppress(FileNotFoundError), open(self.list_path, "rb") as stream:
+            return msgspec.json.decode(stream.read(), type=PoolList)
+        return PoolList()
 
     def create_network(self, dispatcher: Dispatcher, poller: Poller) -> "JobNetwork":
         """Return the network of a dispatcher that serves only this job."""
@@ -76,8 +81,7 @@ class RemotePools(msgspec.Struct):
 
 
 def prepare_remote_pools(world: World, access: PoolAccess, cache_directory: Path) -> RemotePools:
-    """A sweep's job does not speculate, because other jobs can use the cores of a dry run."""
-    version_count = 0 if access.is_in_sweep or not can_speculate(world) else CACHED_VERSION_COUNT
+    version_count = CACHED_VERSION_COUNT if can_speculate(world) else 0
     list_name = format_list_name(access.credentials.secret, access.is_in_sweep)
     pools = RemotePools(
         describe_identity(world),
@@ -123,7 +127,7 @@ class JobNetwork:
             lambda entry: dispatcher.queue_round(PendingRound(self, entry.request, entry.file)),
         )
         self._balancer = Balancer(self._root, self._is_in_sweep)
-        self._cache = RoundCache(self._balancer.add_round, settings.cached_round_count)
+        self._cache = RoundCache(self._route_round, settings.cached_round_count)
         self._report = b""  # as last written
         self._links: dict[str, _Link] = {}
         self._pool_list = PoolList()
@@ -142,9 +146,10 @@ class JobNetwork:
         return bool(self._links)
 
     def add_round(self, entry: PendingRound) -> None:
-        if not self._is_in_sweep:
-            self._cache.add_round(entry)
-        elif self._balancer.has_other_machine():
+        self._cache.add_round(entry)
+
+    def _route_round(self, entry: PendingRound) -> None:
+        if not self._is_in_sweep or self._balancer.has_other_machine():
             self._balancer.add_round(entry)
         else:
             self._root.result_count += 1
@@ -175,7 +180,9 @@ class JobNetwork:
         self._threads.shutdown(wait=False, cancel_futures=True)
 
     def _write_report(self) -> None:
-        if self._is_in_sweep and not (self._links or self._pool_list.failures):
+        if self._is_in_sweep and not (
+            self._links or self._pool_list.failures or self._cache.hit_count
+        ):
             return
         joined = [link for link in self._links.values() if link.has_joined]
         reasons = {
@@ -185,6 +192,7 @@ class JobNetwork:
         report = {
             "round_counts": {"root": self._root.result_count}
             | {link.name: link.count_results() for link in joined},
+            "speculated_round_count": self._cache.hit_count,
             "pool_cpu_time_s": self._cpu_time_s,
             "excluded_machines": self._pool_list.failures
             | {name: reason for name, reason in reasons.items() if reason},
@@ -196,7 +204,6 @@ class JobNetwork:
                     not link.machine or self._polled_s - link.heard_s > SILENCE_TIMEOUT_S
                     for link in joined
                 ),
-                "speculated_round_count": self._cache.hit_count,
             }
         if (content := msgspec.json.encode(report)) != self._report:
             self._report = content
@@ -204,8 +211,7 @@ class JobNetwork:
                 write_atomically(self._settings.report_path, content)
 
     def _read_pool_list(self) -> None:
-        with contextlib.suppress(FileNotFoundError), open(self._settings.list_path, "rb") as stream:
-            self._pool_list = msgspec.json.decode(stream.read(), type=PoolList)
+        self._pool_list = self._settings.read_pool_list()
         for name in self._pool_list.addresses.keys() - self._links.keys():
             self._links[name] = _Link(name)
 

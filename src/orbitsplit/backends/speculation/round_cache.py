@@ -39,10 +39,18 @@ class RoundCache:
         self._route_round = route_round
         self._max_round_count = max_round_count
         self._results: dict[bytes, _SharedResult] = {}  # by encoded request, oldest first
+        self._speculator: Client | None = None  # Without one, no request repeats.
         self.hit_count = 0
 
     def add_round(self, entry: PendingRound) -> None:
-        key = msgspec.msgpack.encode(msgspec.structs.replace(entry.request, due_us=0))
+        if entry.request.is_speculative:
+            self._speculator = entry.client
+        if self._speculator is None or self._speculator.is_closed:
+            self._results.clear()
+            self._route_round(entry)
+            return
+        request = msgspec.structs.replace(entry.request, due_us=0, is_speculative=False)
+        key = msgspec.msgpack.encode(request)
         result = self._results.pop(key, None)
         if result and (result.frame or not result.is_closed):  # A closed one may be dropped.
             self.hit_count += 1

@@ -21,6 +21,7 @@ from orbitsplit.backends.speculation.dry_run import ExpectedManifest, simulate_t
 from orbitsplit.backends.transport import Connection, Poller
 from orbitsplit.backends.workers.clients import PoolClient
 from orbitsplit.backends.workers.frames import RoundKey, RoundRequest, RoundResult
+from orbitsplit.backends.workers.priority import start_core_rotation
 from orbitsplit.errors import JobError
 from orbitsplit.protocol.consensus.record import ManifestEntry, compute_digest, decode_manifest
 from orbitsplit.protocol.observations import VersionPublished
@@ -59,15 +60,24 @@ def can_speculate(world: World, version_count: int = 0) -> bool:
     )
 
 
+class PoolAddress(NamedTuple):
+    directory: Path  # of the dispatcher's socket
+    job_id: int = 0
+
+
 class Speculator:
     """The coordinator's end of a process that may exit at any time."""
 
-    def __init__(self, world: World, pool_directory: Path, files: Files, checkpoint: str) -> None:
+    def __init__(self, world: World, address: PoolAddress, files: Files, checkpoint: str) -> None:
         """`checkpoint` names the directory in `files` from which the job continues, if any."""
         dry_run = partial(simulate_timeline, world, files, checkpoint)
         self._poller = Poller()
-        self._pid, stream = fork_child(partial(_speculate, world, pool_directory, dry_run))
+        self._pid, stream = fork_child(partial(_speculate, world, address, dry_run))
         self._connection = Connection(stream, self._poller, lambda header, payload: None)
+
+    @property
+    def has_ended(self) -> bool:
+        return self._connection.is_closed
 
     def publish_version(self, published: VersionPublished) -> None:
         self._connection.send_frame(replace(published, merged_sum=b""))
@@ -175,14 +185,14 @@ class VersionChain:
 
 def _speculate(
     world: World,
-    pool_directory: Path,
+    address: PoolAddress,
     dry_run: Callable[[socket.socket], None],
     coordinator_stream: socket.socket,
 ) -> None:
     def handle_dry_run(header: memoryview, payload: memoryview) -> None:
         frame = _decode_dry_run(header)
         if isinstance(frame, RoundRequest):
-            chain.add_request(frame)
+            chain.add_request(replace(frame, job=address.job_id, is_speculative=True))
         else:
             chain.add_manifest(frame)
 
@@ -190,12 +200,16 @@ def _speculate(
         chain.add_committed_version(published := _decode_published(header))
         dry_connection.send_frame(published.version.info.number + MAX_LEAD_VERSION_COUNT + 1)
 
-    dry_pid, dry_stream = fork_child(dry_run)
+    def run_dry(stream: socket.socket) -> None:
+        start_core_rotation()
+        dry_run(stream)
+
+    dry_pid, dry_stream = fork_child(run_dry)
     poller = Poller(can_share_blobs(world))
     dry_connection = Connection(dry_stream, poller, handle_dry_run)
     coordinator = Connection(coordinator_stream, poller, handle_commit)
     dry_connection.send_frame(MAX_LEAD_VERSION_COUNT)
-    with open_short_path(pool_directory) as directory:
+    with open_short_path(address.directory) as directory:
         client = PoolClient(directory, poller, lambda *result: chain.add_result(*result))
         chain = VersionChain(world, client.submit_round)
         while chain.is_useful and not coordinator.is_closed:

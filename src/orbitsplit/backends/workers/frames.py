@@ -28,6 +28,7 @@ class RoundRequest(Frame):
     uses_shared_memory: bool
     due_us: int = 0  # the slot that needs the result. It only orders the queues.
     member: int = 0  # in a result of `split_members`
+    is_speculative: bool = False  # It comes from a speculator, and not from a host.
 
     @property
     def key(self) -> RoundKey:

@@ -28,7 +28,8 @@ from orbitsplit.backends.remote.machines import ClusterSpawner
 from orbitsplit.backends.remote.pool_list import PoolAccess
 from orbitsplit.backends.remote.remote_pools import RemotePools, prepare_remote_pools
 from orbitsplit.backends.spawner import ForkSpawner
-from orbitsplit.backends.speculation.speculator import Speculator, can_speculate
+from orbitsplit.backends.speculation.control import Origin, SpeculationControl
+from orbitsplit.backends.speculation.speculator import PoolAddress
 from orbitsplit.backends.standing_hosts import StandingSpawner
 from orbitsplit.contacts.contact_file import ContactFile, ContactPosition, reopen_contact_file
 from orbitsplit.errors import (
@@ -263,7 +264,7 @@ class JobCoordinator:
         self._simulation: Simulation | None = None
         self._cluster: ClusterSpawner | None = None
         self._pools: RemotePools | None = None
-        self._speculator: Speculator | None = None
+        self._speculation: SpeculationControl | None = None
         self._process_count = 0
         checkpoint = start.checkpoint
         self._start_us = checkpoint.time_us if checkpoint else start.cold_start_us
@@ -353,7 +354,7 @@ class JobCoordinator:
             for member in members:
                 member._checkpointer.close()
             self._prefetcher.close()
-            self._stop_speculator()
+            self._stop_speculation()
             if self._backend:
                 self._backend.close()
         return None
@@ -492,9 +493,9 @@ class JobCoordinator:
         if self._replay is None:
             release_rewound_records(self._directory, len(self._results.versions))
         if stop_reason:
-            self._stop_speculator()
-        elif self._speculator:
-            self._speculator.publish_version(published)
+            self._stop_speculation()
+        elif self._speculation:
+            self._speculation.publish_version(published)
         return stop_reason
 
     def has_conflicting_version(self, version: StoredVersion) -> bool:
@@ -520,8 +521,8 @@ class JobCoordinator:
             self._read_checkpoint_request()
             if self._cluster:
                 self._cluster.probe_machines()
-            if self._speculator:
-                self._speculator.send_backlog()
+            if self._speculation:
+                self._speculation.send_backlog()
 
     def list_disks(self) -> list[Reader]:
         if self._cluster:
@@ -596,21 +597,32 @@ class JobCoordinator:
             return InProcessBackend(world, files)
         if hosts_directory:
             standing = StandingSpawner(hosts_directory, assignment, self._pools)
+            self._start_speculation(
+                PoolAddress(standing.pool_directory, standing.start_request.job)
+            )
             return ProcessBackend(placement, standing, show_progress, standing.answer_call)
         spawner = ForkSpawner(assignment, self._pools.create_network if self._pools else None)
-        has_cache = self._pools and self._pools.cached_round_count and not self._start.cold_start_us
-        if has_cache and can_speculate(world, len(self._results.versions)):
-            name = format_checkpoint_name(self._start_us) if self._start.checkpoint else ""
-            with contextlib.suppress(BlockingIOError):  # The process limit has been reached.
-                self._speculator = Speculator(
-                    world, spawner.pool_directory, self._store.files, name
-                )
+        self._start_speculation(PoolAddress(spawner.pool_directory))
         return ProcessBackend(placement, spawner, show_progress)
 
-    def _stop_speculator(self) -> None:
-        if self._speculator:
-            self._speculator.close()
-            self._speculator = None
+    def _start_speculation(self, address: PoolAddress) -> None:
+        if self._pools and self._pools.cached_round_count and len(self._members) == 1:
+            self._speculation = SpeculationControl(
+                self._world, self._pools, address, self._store.files, self._get_speculation_origin
+            )
+            self._speculation.update_speculator(len(self._results.versions))
+
+    def _get_speculation_origin(self) -> Origin | None:
+        """A cold start needs the disks, which a dry run lacks."""
+        saved = [self._start.checkpoint, *self._store.checkpoints][-1 if self._simulation else 0]
+        if saved and saved.time_us >= self._start_us:
+            return Origin(format_checkpoint_name(saved.time_us), saved.version_count)
+        return None if self._start_us else Origin("", 0)
+
+    def _stop_speculation(self) -> None:
+        if self._speculation:
+            self._speculation.close()
+            self._speculation = None
 
     def _run_simulation(self, process_limit: int, hosts_directory: Path | None) -> None:
         world, members, observer = (
