@@ -5,7 +5,13 @@ from benchmarks.campaigns.harness import TINY_SCENARIO_PATH
 from msgspec.structs import replace
 
 from orbitsplit import load_scenario
-from orbitsplit.experiment.execution.executor import JobSize, Task, create_split, join_tasks
+from orbitsplit.experiment.execution.executor import (
+    JobSize,
+    Task,
+    TaskResult,
+    create_split,
+    join_tasks,
+)
 from orbitsplit.experiment.sweep.cohorts import CohortPlanner, choose_cohort_size
 from orbitsplit.experiment.sweep.scheduled_job import ScheduledJob
 
@@ -92,3 +98,20 @@ def test_split_members_stay_apart(tmp_path, labels, expected):
 )
 def test_automatic_size_leaves_no_cores_idle(max_count, job_count, size, core_count, expected_size):
     assert choose_cohort_size(max_count, job_count, size, core_count) == expected_size
+
+
+@pytest.mark.parametrize(("job_count", "expected_size"), [(2.5, 1), (6, 2)])
+def test_one_of_several_machines_needs_more_jobs_for_a_cohort(job_count, expected_size):
+    assert choose_cohort_size(2, job_count, LAB_SIZE, 8, has_other_machines=True) == expected_size
+
+
+@pytest.mark.parametrize(("version_count", "has_cohort"), [(5, False), (40, True)])
+def test_jobs_with_a_target_form_cohorts_once_they_prove_long(tmp_path, version_count, has_cohort):
+    size, planner = replace(TINY_SIZE, version_count=2, version_limit=100), CohortPlanner()
+    ended, *jobs = create_jobs(tmp_path, list_rates(3), "'auto'", size)
+    assert planner.select_members(jobs[0], jobs, 10_000, create_task) == jobs[:1]
+    (ended.directory / "versions").mkdir(parents=True)
+    for number in range(version_count):
+        (ended.directory / "versions" / f"{number:06d}.json").touch()
+    planner.record_result(ended, TaskResult(task=create_task(ended), outcome="completed"))
+    assert (planner.select_members(jobs[0], jobs, 10_000, create_task) == jobs) == has_cohort

@@ -84,6 +84,13 @@ def test_members_equal_their_jobs_alone_through_crashes(alone, tmp_path, process
         assert orbitsplit.verify_run(directory).passed
 
 
+def test_worker_claims_and_runs_a_whole_cohort(alone, tmp_path):
+    members = run_sweep(tmp_path, JOBS, ["runtime.cohort_size=3"], join=True)
+    assert list_cohort_sizes(members.values()) == [3, 3, 3]
+    for name, directory in members.items():
+        assert_same_as_alone(directory, alone[name])
+
+
 def test_diverged_and_stalled_members_leave_the_others_together(alone, tmp_path):
     # The weights of the last never change, so its replicas are sent fewer blobs than the others'.
     outliers = {

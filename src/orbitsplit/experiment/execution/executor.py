@@ -171,7 +171,7 @@ def create_split(task: Task, reason: str, labels: Sequence[int] = ()) -> TaskRes
 class Executor(Protocol):
     """Runs tasks. Every started task yields exactly one result, after its processes have ended.
 
-    A cohort yields one for each member instead. Only `LocalExecutor` takes cohorts.
+    A cohort yields one for each member instead. Only the executors of one machine take cohorts.
     The executor keeps each task's `directory` on the launcher's machine up to date.
     """
 

@@ -136,7 +136,8 @@ class PoolingExecutor:
             secret = os.urandom(wire.TOKEN_BYTES)
             job = _OwnJob(task, secret, PoolList())
             task = replace(task, encoded_pool_access=self._encode_access(secret))
-        self._tasks[task] = job
+        # A cohort is offered to no peer. It has the access so that the hosts that it starts have one.
+        self._tasks |= dict.fromkeys(task.members) or {task: job}
         self._local.start_task(task)
 
     def cancel_task(self, task: Task) -> None:

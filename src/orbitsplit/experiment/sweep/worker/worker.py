@@ -8,10 +8,11 @@ import abc
 import contextlib
 import errno
 import heapq
+import itertools
 import logging
 import shutil
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
@@ -20,7 +21,7 @@ from msgspec.structs import replace
 
 from orbitsplit.errors import DiskFullError, InputError, JobError, StorageUnavailableError
 from orbitsplit.experiment.execution.capacity import can_fit_jobs, measure_machine
-from orbitsplit.experiment.execution.executor import Task, TaskResult
+from orbitsplit.experiment.execution.executor import Task, TaskKind, TaskResult, join_tasks
 from orbitsplit.experiment.execution.task_runner import POLL_INTERVAL_S
 from orbitsplit.experiment.job.inputs import describe_inputs, require_same_inputs
 from orbitsplit.experiment.job.transfer import ResultDefectError, collect_artifacts
@@ -245,36 +246,69 @@ class Worker(Scheduler, abc.ABC):
         ):
             return []
         reserved_names = self.list_reserved_names()
+        claimable = [
+            job
+            for job in self._free.values()
+            if job.is_checked and job.name not in changed_names and self.is_claimable(job)
+        ]
         candidates = heapq.nsmallest(
             MAX_CLAIM_COUNT,
-            (
-                job
-                for job in self._free.values()
-                if job.is_checked and job.name not in changed_names and self.is_claimable(job)
-            ),
+            claimable,
             key=lambda job: (job.name not in reserved_names, self.get_rank(job)),
         )
-        if not (fitting_count := self._count_fitting_jobs(candidates)):
+        cohorts, has_room = self._list_fitting_cohorts(candidates, claimable)
+        if not (fitting := [job for cohort in cohorts for job in cohort]):
             return []
-        count = self._count_share(state, len(jobs) - result_count, fitting_count)
-        count = max(count, sum(job.name in reserved_names for job in candidates[:fitting_count]))
-        names = tuple(job.name for job in candidates[:count])
-        has_room = count < fitting_count or fitting_count == len(candidates)
-        return [Claimed(self._worker_id, names, has_room)] if names else []
+        count = self._count_share(state, len(jobs) - result_count, len(fitting))
+        count = max(count, sum(job.name in reserved_names for job in fitting))
+        ends = itertools.accumulate(map(len, cohorts), initial=0)
+        count = next(end for end in ends if end >= count)  # A claim divides no cohort.
+        names = tuple(job.name for job in fitting[:count])
+        return [Claimed(self._worker_id, names, has_room or count < len(fitting))] if names else []
 
-    def _count_fitting_jobs(self, candidates: list[ScheduledJob]) -> int:
-        """The executor knows only the running tasks, so the estimates decide about further jobs."""
+    def _list_fitting_cohorts(
+        self, candidates: list[ScheduledJob], claimable: list[ScheduledJob]
+    ) -> tuple[list[list[ScheduledJob]], bool]:
+        """Return the first `candidates` that fit, each with its other members, and whether all do.
+
+        The executor knows only the running tasks, so the estimates decide about further jobs.
+        """
         waiting = [held.job for held in self._held.values() if held.job.state == "pending"]
         tasks = [task for task in self._active if task.kind == "job"]
         tasks += (self.create_task("job", job.directory, job) for job in waiting)
-        for index, job in enumerate(candidates):
-            is_verified = job.state == "verifying"
-            tasks.append(self.create_task("verify" if is_verified else "job", job.directory, job))
-            if not (job.refusal or self.executor.has_capacity(tasks[-1])):
-                return index
-            if (waiting or index) and not can_fit_jobs(tuple(tasks), self._machine):
-                return index
-        return len(candidates)
+        cohorts: list[list[ScheduledJob]] = []
+        for job in candidates:
+            if any(job is member for cohort in cohorts for member in cohort):
+                continue
+            kind: TaskKind = "verify" if job.state == "verifying" else "job"
+            task, members = self.create_task(kind, job.directory, job), [job]
+            if not (job.refusal or self.executor.has_capacity(task)):
+                return cohorts, False
+            if kind == "job":
+                members = self._select_members(job, claimable)
+                names = {member.name for member in members}
+                claimable = [other for other in claimable if other.name not in names]
+            tasks.append(join_tasks([task] * len(members)))
+            if (waiting or cohorts) and not can_fit_jobs(tuple(tasks), self._machine):
+                return cohorts, False
+            cohorts.append(members)
+        return cohorts, True
+
+    def _select_members(
+        self, job: ScheduledJob, jobs: Sequence[ScheduledJob]
+    ) -> list[ScheduledJob]:
+        """Until all workers have arrived, this one's share of the jobs is unknown."""
+        core_counts = [worker.joined.core_count for worker in self.log.state.workers.values()]
+        share = self._machine.core_count / max(sum(core_counts), self._machine.core_count)
+        has_arrived = time.monotonic() >= self._arrival_s + ARRIVAL_DELAY_S
+        held_count = sum(held.job.state == "pending" for held in self._held.values())
+        return self._cohorts.select_members(
+            job,
+            [other for other in jobs if other.state == "pending"],
+            sum(task.kind == "job" for task in self._active),
+            lambda member: self.create_task("job", member.directory, member),
+            held_count + has_arrived * share * len(self._free),
+        )
 
     def _count_share(self, state: SweepState, job_count: int, limit: int) -> int:
         if time.monotonic() < self._arrival_s + ARRIVAL_DELAY_S:
@@ -441,7 +475,17 @@ class Worker(Scheduler, abc.ABC):
         return self.local_directory / layout.JOB_DIRECTORY / job.name
 
     def _list_waiting_jobs(self) -> list[ScheduledJob]:
-        return [held.job for held in self._held.values() if held.phase is Phase.ACTIVE]
+        """A job waits for the records of those that may be in its cohort."""
+        fetched = [held.job for held in self._held.values() if held.phase is Phase.CLAIMED]
+        return [
+            held.job
+            for held in self._held.values()
+            if held.phase is Phase.ACTIVE
+            and not (
+                held.job.state == "pending"
+                and any(self._cohorts.has_equal_settings(held.job, job) for job in fetched)
+            )
+        ]
 
     def _count_pending_jobs(self) -> int:
         return len(self._free) + sum(held.job.state == "pending" for held in self._held.values())
