@@ -20,7 +20,7 @@ if TYPE_CHECKING:
     from orbitsplit.inference.detection import predict_audio
     from orbitsplit.inference.evaluation import evaluate_run
     from orbitsplit.inference.export import export_run
-    from orbitsplit.records.run import Run, load_run
+    from orbitsplit.inference.run import Run, load_run
     from orbitsplit.scenario import Scenario, load_scenario, load_sweep
 
 __all__ = [
@@ -49,13 +49,13 @@ __all__ = [
 _MODULE_NAMES = {
     "InputError": "errors",
     "JobError": "errors",
-    "Run": "records.run",
+    "Run": "inference.run",
     "Scenario": "scenario",
     "SweepResult": "experiment.sweep.sweep_record",
     "evaluate_run": "inference.evaluation",
     "export_run": "inference.export",
     "import_audio": "data.audio",
-    "load_run": "records.run",
+    "load_run": "inference.run",
     "load_scenario": "scenario",
     "load_sweep": "scenario",
     "plan_job": "experiment.sweep.launcher",

@@ -71,9 +71,6 @@ from orbitsplit.units import to_seconds
 
 if TYPE_CHECKING:
     from numpy.typing import NDArray
-    from torch import nn
-
-    from orbitsplit.data.preprocessing import Preprocessing
 
 COMPLETE_STATUSES = ("finished", "target_not_reached")
 LogReader = Callable[[], Iterator[FrameBatch]]
@@ -354,24 +351,6 @@ class Run:
             digest = Run(self.path, is_checked=False).read_manifest(number).get("digest")
             return path.is_file() and hash_file(path) == digest
         return False
-
-    def load_model(
-        self, version: int | None = None, *, factory: str | None = None, relay: int | None = None
-    ) -> "nn.Module":
-        """Return `version`, by default the final one, in evaluation mode.
-
-        It maps standardised N x C x H x W clips to logits. A `model.factory` is called, which runs
-        its code; `factory` replaces the snapshot's. With `relay`, it has that relay's local tensors.
-        """
-        from orbitsplit.inference.loading import load_model
-
-        return load_model(self, version, factory, relay)
-
-    def load_preprocessing(self) -> "Preprocessing":
-        """Return the standardisation and the spectrogram settings of the model's input."""
-        from orbitsplit.inference.loading import load_preprocessing
-
-        return load_preprocessing(self)
 
     def read_file(self, name: str) -> bytes:
         """Return the content of the run's file `name`, without an embedded checksum."""

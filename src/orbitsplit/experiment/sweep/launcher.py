@@ -43,9 +43,10 @@ from orbitsplit.experiment.sweep.repetition import (
 from orbitsplit.experiment.sweep.replacement import finish_replacements
 from orbitsplit.experiment.sweep.scheduled_job import ProgressCallback, ScheduledJob
 from orbitsplit.experiment.sweep.scheduler import Scheduler
+from orbitsplit.inference.run import Run
 from orbitsplit.records.layout import LEASE_DIRECTORY, PLAN_FILE, RUN_FILE
 from orbitsplit.records.locations import require_local_output
-from orbitsplit.records.run import Run, convert_version
+from orbitsplit.records.run import convert_version
 from orbitsplit.scenario import Overrides, Scenario
 from orbitsplit.scenario.exclusions import restore_ignored_keys
 from orbitsplit.scenario.files import accept_absent_code
