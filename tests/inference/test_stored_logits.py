@@ -97,6 +97,9 @@ def test_version_without_a_row_is_checked_through_another(run, tmp_path, monkeyp
     assert read_probe(copy, 2).version == 1
     copy.load_model(2)
     monkeypatch.setenv("MODEL_GAIN", "1.05")
+    with pytest.raises(InputError, match=f"{PROBE_LOGITS_FILE} differs from its SHA-256"):
+        copy.load_model(2)
+    (copy.path / "checksums.sha256").unlink()  # An interrupted job's has no line of that file.
     with pytest.raises(InputError, match="gives another model"):
         copy.load_model(2)
 

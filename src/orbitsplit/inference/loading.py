@@ -34,7 +34,7 @@ from orbitsplit.learning.process_settings import (
 )
 from orbitsplit.records.file_digests import hash_if_readable
 from orbitsplit.records.layout import RUN_FILE, SCENARIO_FILE
-from orbitsplit.records.probes import read_probe
+from orbitsplit.records.probes import check_probe_files, read_probe
 from orbitsplit.records.run import Run, convert_version
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.relocation import iterate_copies
@@ -179,6 +179,8 @@ def _build_model(
             state = tensors if probe.version == version else run.load_version(probe.version)
             if has_same_logits(compute, state, clips, probe.logits):
                 return True
+            if needs_same_logits:
+                check_probe_files(run)
         elif run.info["format_version"] < 4:  # Its job had no fixed hash seed.
             return True
         reference = functools.partial(_compute_reference, run.path, factory, version, clips)

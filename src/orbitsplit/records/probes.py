@@ -13,6 +13,7 @@ from orbitsplit.errors import InputError
 from orbitsplit.records.checksums import write_record
 from orbitsplit.records.files import hash_file
 from orbitsplit.records.layout import PROBE_CLIPS_FILE, PROBE_LOGITS_FILE
+from orbitsplit.records.record_reader import check_records
 from orbitsplit.records.run import Run
 
 
@@ -35,11 +36,12 @@ def read_probe(run: Run, version: int | None = None) -> Probe | None:
     """Return that of `version`, or else of the last version whose row and file are intact.
 
     A version that is not yet evaluated has no row, and a power loss may damage the last rows.
+    A damaged file can thus still confirm a model. Call `check_probe_files` before refusing one.
     """
     try:
-        clips = safetensors.numpy.load(run.read_file(PROBE_CLIPS_FILE))["clips"]
-        lines = run.read_file(PROBE_LOGITS_FILE).splitlines()[:0:-1]
-    except (InputError, OSError, KeyError, safetensors.SafetensorError):
+        clips = safetensors.numpy.load_file(run.path / PROBE_CLIPS_FILE)["clips"]
+        lines = (run.path / PROBE_LOGITS_FILE).read_bytes().splitlines()[:0:-1]
+    except (OSError, KeyError, safetensors.SafetensorError):
         return None
     prefix = f"{version},".encode()
     for line in sorted(lines, key=lambda line: not line.startswith(prefix)):
@@ -50,3 +52,8 @@ def read_probe(run: Run, version: int | None = None) -> Probe | None:
             if hash_file(run.get_version_path(int(number))) == digest:
                 return Probe(int(number), clips, logits)
     return None
+
+
+def check_probe_files(run: Run) -> None:
+    """Raise InputError if damage to those files may be why a model gives other logits."""
+    check_records(run.path, PROBE_CLIPS_FILE, PROBE_LOGITS_FILE)

@@ -33,7 +33,7 @@ from orbitsplit.records.layout import (
     RUN_FILE,
     find_record_root,
 )
-from orbitsplit.records.probes import Probe, read_probe
+from orbitsplit.records.probes import Probe, check_probe_files, read_probe
 from orbitsplit.records.run import Run
 from orbitsplit.simulation.cold_start import check_against_history, find_highest_record
 from orbitsplit.simulation.world import World
@@ -115,6 +115,7 @@ def find_model_difference(world: World, run_directory: Path) -> str:
         ) and not has_same_logits(
             world.learner.compute_logits, run.load_version(probe.version), probe.clips, probe.logits
         ):
+            check_probe_files(run)
             return "it now computes other logits from the same parameters"
     return ""
 
