@@ -124,3 +124,29 @@ def test_final_check_fails_a_job_with_a_damaged_run_file(stages, tmp_path):
     replace_text(directory / "run.json", '"cpu": "', '"cpu": "-')
     with pytest.raises(JobError, match=r"run\.json differs"):
         check_final_records(world, directory, 0, is_replayable=True)
+
+
+def test_relays_model_names_the_sum_that_has_lost_that_relay(stages, tmp_path):
+    """Its tensors of an earlier version would take their place."""
+    run = load_run(shutil.copytree(stages / "complete", tmp_path / "run"))
+    relay = int(run.manifests[6]["contributions"][0]["relay"].removeprefix("relay-"))
+    path = run.path / "audit/000006.safetensors"
+    content = path.read_bytes()
+    assert b'relays"' in content
+    path.write_bytes(content.replace(b'relays"', b'relayr"', 1))
+    with pytest.raises(InputError, match=r"audit/000006\.safetensors differs"):
+        run.load_version(6, relay)
+
+
+def test_damaged_version_is_refused_as_initial_weights(stages, tmp_path):
+    path = load_run(shutil.copytree(stages / "complete", tmp_path / "run")).get_version_path(2)
+    flip_bit(path, path.stat().st_size - 4)
+    with pytest.raises(InputError, match=r"000002\.safetensors differs"):
+        resume_job(tmp_path / "tuned", {"model.initial_weights_path": str(path)})
+
+
+def test_repetition_names_a_changed_scenario(stages, tmp_path, caplog):
+    path = shutil.copytree(stages / "complete", tmp_path / "run") / "scenario.toml"
+    replace_text(path, "max_versions = 6", "max_versions = 1")
+    assert run_job(path, tmp_path / "other", process_limit=1, report=False).final_version == 1
+    assert f"{path} has changed" in caplog.text

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from orbitsplit.errors import InputError
 from orbitsplit.records.files import format_version_stem
 from orbitsplit.records.layout import AUDIT_DIRECTORY
+from orbitsplit.records.record_reader import check_records
 
 Tensors = dict[str, NDArray[Any]]
 
@@ -32,16 +33,20 @@ def read_local_tensors(
     versions: range,
     relays: Collection[int],
     list_lost_relays: Callable[[int], Collection[int] | None] = lambda version: None,
+    is_checked: bool = False,
 ) -> dict[int, Tensors]:
     """Return each relay's tensors of the last of `versions` that has any. A relay without is absent.
 
     An unreadable file is an error, unless `list_lost_relays` names its relays, which then get `{}`.
+    The tensors have their own digest. With `is_checked`, so has the absence of a relay from a file.
     """
     found: dict[int, Tensors] = {}
     for version in reversed(versions):
         if len(found) == len(relays):
             break
         path = run_directory / AUDIT_DIRECTORY / f"{format_version_stem(version)}.safetensors"
+        if is_checked:
+            check_records(run_directory, f"{AUDIT_DIRECTORY}/{path.name}")
         try:
             found |= _read_file(path, set(relays).difference(found))
         except (OSError, safetensors.SafetensorError, ValueError) as error:

@@ -339,7 +339,9 @@ class Run:
             )
         if not self.info["model"].get("local_names"):
             return {}
-        return read_local_tensors(self.path, range(1, number + 1), [relay]).get(relay, {})
+        versions = range(1, number + 1)
+        found = read_local_tensors(self.path, versions, [relay], is_checked=self._is_checked)
+        return found.get(relay, {})
 
     def read_manifest(self, number: int) -> dict[str, Any]:
         return self._read_manifest_file(self.get_version_path(number).with_suffix(".json"))

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from orbitsplit.errors import InputError
 from orbitsplit.records.file_digests import hash_input
 from orbitsplit.records.layout import RUN_FILE, VERSION_DIRECTORY
+from orbitsplit.records.record_reader import check_records
 from orbitsplit.records.run import Run
 from orbitsplit.scenario.keys import create_value_error
 from orbitsplit.scenario.schema import Scenario, convert_to_toml
@@ -36,6 +37,8 @@ def add_weights_origin(scenario: Scenario) -> Scenario:
     if "sha256" in table:  # A run's scenario.toml is reused with another file.
         table = {}
     run = Run(path.parent.parent)
+    if path.parent.name == VERSION_DIRECTORY:
+        check_records(run.path, f"{VERSION_DIRECTORY}/{path.name}")
     try:
         if path.parent.name == VERSION_DIRECTORY and (run.path / RUN_FILE).is_file():
             table = _read_origin(run, scenario.data) | table

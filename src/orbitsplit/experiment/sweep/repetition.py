@@ -1,5 +1,6 @@
 """Runs a stored job's own `scenario.toml` in another directory, with the files that it ran on."""
 
+import logging
 import os
 from pathlib import Path
 
@@ -9,8 +10,11 @@ from orbitsplit.experiment.job.migration.settings import read_recorded_inputs
 from orbitsplit.experiment.job.output_directory import is_run_directory
 from orbitsplit.experiment.sweep.scheduled_job import ScheduledJob
 from orbitsplit.records.layout import SCENARIO_FILE
+from orbitsplit.records.record_reader import DamagedRecordError, check_records
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.files import list_factories
+
+_logger = logging.getLogger(__name__)
 
 
 def find_repeated_run(scenario_path: Path | None, output_directory: Path) -> Path | None:
@@ -19,7 +23,15 @@ def find_repeated_run(scenario_path: Path | None, output_directory: Path) -> Pat
         return None
     directory = scenario_path.parent.absolute()
     is_output = os.path.realpath(directory) == os.path.realpath(output_directory)
-    return directory if is_run_directory(directory) and not is_output else None
+    if is_output or not is_run_directory(directory):
+        return None
+    try:
+        check_records(directory, SCENARIO_FILE)
+    except DamagedRecordError:  # An edit is valid input, and looks the same as damage.
+        _logger.warning(
+            "%s has changed since its job wrote it, so the new job differs", scenario_path
+        )
+    return directory
 
 
 def require_repeated_inputs(job: ScheduledJob, source_directory: Path) -> None:
