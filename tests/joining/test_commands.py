@@ -13,6 +13,7 @@ from tests.experiment.studies import (
     write_files,
 )
 from tests.joining.conftest import read_digests
+from tests.record_edits import write_run_info
 
 from orbitsplit import InputError, load_run, read_status, verify_run
 from orbitsplit.cli.formatting import format_status
@@ -263,7 +264,7 @@ def test_job_that_has_no_verdict_is_not_verified_without_end(study):
     write_files(study.directory, {"strategy.py": source})
     study.write_sweep([1], 2, f"{STRATEGY_SETTINGS}grid.strategy.arguments.limit = [0, 1000]\n")
     study.run_sweep(verify=False)
-    (study.output / "jobs/seed-1_limit-1000/run.json").write_text("{}")
+    write_run_info(study.output / "jobs/seed-1_limit-1000", {})
     commands = [study.start_command() for _ in "ab"]
     for command in commands:
         assert "Jobs: 1 failed, 1 finished" in command.expect_exit(1).stdout

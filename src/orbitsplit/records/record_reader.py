@@ -64,16 +64,12 @@ def read_record(run_directory: Path, name: str) -> bytes:
     for _ in range(_MAX_READ_COUNT):
         content = read_file(path)
         if (original := strip_checksum(content)) is None:
-            raise DamagedRecordError(
-                f"{path} {MISMATCH_TEXT}, which is on its first line. {_get_remedy(name)}"
-            )
+            raise _create_error(path, name, ", which is on its first line")
         digests = _find_digests(run_directory, name, content)
         if not digests or _hash_content(content) in digests:
             return original
         _parse_checksums.cache_clear()
-    raise DamagedRecordError(
-        f"{path} {MISMATCH_TEXT} in {layout.CHECKSUM_FILE}. {_get_remedy(name)}"
-    )
+    raise _create_error(path, name, f" in {layout.CHECKSUM_FILE}")
 
 
 def check_records(run_directory: Path, *names: str) -> None:
@@ -122,6 +118,13 @@ def _parse_checksums(path: Path, stamp: tuple[int, int, int]) -> dict[bytes, lis
 
 def _hash_content(content: bytes) -> bytes:
     return hashlib.sha256(content).hexdigest().encode()
+
+
+def _create_error(path: Path, name: str, location: str) -> DamagedRecordError:
+    """Like that of any failed read it has a cause, by which a worker tells its disk's faults."""
+    error = DamagedRecordError(f"{path} {MISMATCH_TEXT}{location}. {_get_remedy(name)}")
+    error.__cause__ = ValueError(f"it {MISMATCH_TEXT}")
+    return error
 
 
 def _get_remedy(name: str) -> str:
