@@ -8,6 +8,7 @@ from pathlib import Path
 
 from orbitsplit.backends.node_disk import NodeDisk, erase_disk, restore_snapshot
 from orbitsplit.errors import JobError
+from orbitsplit.records.directory_guard import DirectoryGuard
 from orbitsplit.records.disk_format import encode_disk
 from orbitsplit.records.disk_reader import DiskReader, open_disk_file
 from orbitsplit.records.events import Row
@@ -89,6 +90,8 @@ class RunFiles:
         """
         self._world = world
         self._request_wakeup = request_wakeup
+        # Any other host is a fork of its job's process, and has that one's guard.
+        self._guard = DirectoryGuard(run_directory) if request_wakeup else None
         self._syncing_nodes: set[int] = set()
         self._run_directory = run_directory
         self._open_disk_limit = max(descriptor_limit // 3, 1)  # a disk and two logs

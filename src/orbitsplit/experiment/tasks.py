@@ -73,6 +73,7 @@ from orbitsplit.experiment.sweep.remote_result import install_result
 from orbitsplit.fleet.relays import build_relays
 from orbitsplit.learning import kernels
 from orbitsplit.learning.memory import release_free_memory
+from orbitsplit.records.directory_guard import DirectoryGuard
 from orbitsplit.records.file_digests import hash_input, list_link_targets
 from orbitsplit.records.layout import PLAN_FILE
 from orbitsplit.records.machine import record_machine
@@ -162,7 +163,13 @@ def run_hosts(task: Task, machine: Resources, directory: Path) -> None:
 def execute_task(task: Task, machine: Resources, hosts_directory: Path | None) -> TaskResult:
     """Run `task` in this process, and convert an expected exception into a result."""
     run = _execute_cohort_task if task.members else _execute_single_task
-    return _convert_errors(task, partial(run, task, machine, hosts_directory))
+
+    def run_guarded() -> TaskResult:
+        members = task.list_members() if task.kind == "job" else ()
+        _guards = [DirectoryGuard(Path(member.directory)) for member in members]
+        return run(task, machine, hosts_directory)
+
+    return _convert_errors(task, run_guarded)
 
 
 def _execute_single_task(
