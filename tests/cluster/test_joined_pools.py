@@ -24,6 +24,14 @@ from orbitsplit.experiment.sweep.pooling import access
 from orbitsplit.experiment.sweep.pooling.executor import PoolState
 from orbitsplit.records.layout import CHECKPOINT_REQUEST_FILE, STATUS_FILE
 
+# A job has eight cores once the file exists.
+SPARE_CORES = """
+if "orbitsplit.experiment.fork_server" in sys.orig_argv:
+    from orbitsplit.backends.speculation import control
+
+    control.count_core_share = lambda: 8 * Path({path!r}).exists()
+"""
+
 
 @pytest.fixture
 def start_command(tmp_path, version_gate):
@@ -109,16 +117,19 @@ def test_idle_command_computes_rounds_until_it_is_killed(
     assert sum(count_remote_rounds(load_run(study / "out/jobs/long").summary)) > 0
 
 
-def test_job_trains_ahead_on_standing_hosts_once_it_has_a_helper(
+def test_job_trains_ahead_on_standing_hosts_once_it_has_spare_cores(
     start_command, scenario_path, version_gate, tmp_path
 ):
     study = write_sweep(tmp_path / "study", scenario_path)
+    with version_gate.limit_path.with_name("sitecustomize.py").open("a") as stream:
+        stream.write(SPARE_CORES.format(path=str(tmp_path / "spare")))
     version_gate.allow_versions(2)
     owner, directory = start_command(study, {})
     wait_for_version(job_directory := wait_until(lambda: find_local_job(directory)), 2)
     wait_until(lambda: (study / "out/jobs/short/summary.json").exists())
     start_command(study, {})
     wait_until(lambda: has_connected_pool(directory))
+    (tmp_path / "spare").touch()
     (job_directory / CHECKPOINT_REQUEST_FILE).touch()  # The dry run begins there.
     for _ in range(2):  # The job reads that file after it has written its status.
         (job_directory / STATUS_FILE).unlink()

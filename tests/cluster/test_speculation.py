@@ -209,12 +209,10 @@ def test_cache_holds_no_result_without_a_speculator():
 def test_sweeps_job_speculates_from_a_recent_checkpoint_while_it_has_spare_cores(
     scenario_path, monkeypatch
 ):
-    machine = SimpleNamespace(core_share=2, addresses={}, origin=Origin("", 0))
+    machine = SimpleNamespace(core_share=7, origin=Origin("", 0))
     monkeypatch.setattr(control, "Speculator", create_speculator := Mock())
-    monkeypatch.setattr(control, "count_cores", lambda: 4)
     monkeypatch.setattr(control, "count_core_share", lambda: machine.core_share)
-    pools = Mock(read_pool_list=lambda: machine)
-    subject = SpeculationControl(create_world(scenario_path), pools, 0, 0, lambda: machine.origin)
+    subject = SpeculationControl(create_world(scenario_path), True, 0, 0, lambda: machine.origin)
     (process := create_speculator.return_value).has_ended = False
 
     def count_starts_and_stops(version_count, **changes):
@@ -223,8 +221,7 @@ def test_sweeps_job_speculates_from_a_recent_checkpoint_while_it_has_spare_cores
         return create_speculator.call_count, process.close.call_count
 
     assert count_starts_and_stops(0) == (0, 0)
-    assert count_starts_and_stops(1, core_share=4) == (0, 0)  # It is alone, but has no helper.
-    assert count_starts_and_stops(2, addresses={"helper": ()}) == (0, 0)  # Its start is too old.
+    assert count_starts_and_stops(2, core_share=8) == (0, 0)  # Its start is too old.
     assert count_starts_and_stops(3, origin=Origin("saved", 2)) == (1, 0)
     assert create_speculator.call_args.args[-1] == "saved"
     assert count_starts_and_stops(4, core_share=2) == (1, 1)

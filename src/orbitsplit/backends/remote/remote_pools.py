@@ -61,11 +61,6 @@ class RemotePools(msgspec.Struct):
     def report_path(self) -> Path:
         return Path(os.fsdecode(self.list_path)).with_suffix(".report")
 
-    def read_pool_list(self) -> PoolList:
-        with contextlib.suppress(FileNotFoundError), open(self.list_path, "rb") as stream:
-            return msgspec.json.decode(stream.read(), type=PoolList)
-        return PoolList()
-
     def create_network(self, dispatcher: Dispatcher, poller: Poller) -> "JobNetwork":
         """Return the network of a dispatcher that serves only this job."""
         network = JobNetwork(self, dispatcher, poller)
@@ -211,7 +206,8 @@ class JobNetwork:
                 write_atomically(self._settings.report_path, content)
 
     def _read_pool_list(self) -> None:
-        self._pool_list = self._settings.read_pool_list()
+        with contextlib.suppress(FileNotFoundError), open(self._settings.list_path, "rb") as stream:
+            self._pool_list = msgspec.json.decode(stream.read(), type=PoolList)
         for name in self._pool_list.addresses.keys() - self._links.keys():
             self._links[name] = _Link(name)
 

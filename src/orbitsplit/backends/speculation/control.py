@@ -4,14 +4,14 @@ import contextlib
 from collections.abc import Callable
 from typing import NamedTuple
 
-from orbitsplit.backends.remote.remote_pools import RemotePools
 from orbitsplit.backends.speculation.speculator import PoolAddress, Speculator, can_speculate
 from orbitsplit.protocol.observations import VersionPublished
 from orbitsplit.simulation.version_files import Files
 from orbitsplit.simulation.world import World
-from orbitsplit.system_limits import count_core_share, count_cores
+from orbitsplit.system_limits import count_core_share
 
-MIN_CORE_SHARE = 8  # of a sweep's job. With fewer, the dry run takes a core from some job's rounds.
+# Of a sweep's job. With fewer, the dry run takes a core from the hosts or from some job's rounds.
+MIN_CORE_SHARE = 8
 MAX_ORIGIN_AGE = 1  # in versions. A dry run from an older state would not catch up.
 
 
@@ -28,12 +28,13 @@ class SpeculationControl:
     def __init__(
         self,
         world: World,
-        pools: RemotePools,
+        is_in_sweep: bool,
         address: PoolAddress,
         files: Files,
         get_origin: Callable[[], Origin | None],
     ) -> None:
-        self._world, self._pools, self._address, self._files = world, pools, address, files
+        self._world, self._address, self._files = world, address, files
+        self._is_in_sweep = is_in_sweep
         self._get_origin = get_origin
         self._speculator: Speculator | None = None
 
@@ -66,9 +67,4 @@ class SpeculationControl:
             self._speculator = None
 
     def _has_spare_cores(self) -> bool:
-        core_share = count_core_share()
-        return (
-            not self._pools.access.is_in_sweep
-            or core_share >= MIN_CORE_SHARE
-            or (core_share == count_cores() and bool(self._pools.read_pool_list().addresses))
-        )
+        return not self._is_in_sweep or count_core_share() >= MIN_CORE_SHARE

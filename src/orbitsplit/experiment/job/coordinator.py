@@ -608,7 +608,11 @@ class JobCoordinator:
     def _start_speculation(self, address: PoolAddress) -> None:
         if self._pools and self._pools.cached_round_count and len(self._members) == 1:
             self._speculation = SpeculationControl(
-                self._world, self._pools, address, self._store.files, self._get_speculation_origin
+                self._world,
+                self._is_in_sweep,
+                address,
+                self._store.files,
+                self._get_speculation_origin,
             )
             self._speculation.update_speculator(len(self._results.versions))
 
