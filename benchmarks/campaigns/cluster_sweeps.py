@@ -34,12 +34,15 @@ from sweep_study import (
 )
 from version_gate import VersionGate
 
+from orbitsplit.experiment.sweep.command import CLUSTER_STORE_VARIABLE
+
 NAMESPACE_VARIABLE = "CAMPAIGN_HAS_NETWORK_NAMESPACE"
 WORKER_COUNT = 2
 TICK_S = 0.05
 MEAN_FAULT_GAP_S = 1.2
 MAX_PAUSE_S = 7.0  # A worker counts as silent after 5 s.
 SETTINGS = ("runtime.checkpoint_interval_s=0.4",)
+ATTEMPT_PATTERNS = ("session-*/*", "worker-*/jobs/*")
 FAULTS = (
     *("damage", "damage", "kill_worker", "pause_worker", "read_only"),
     *("kill_launcher", "terminate_launcher", "second_launcher"),
@@ -120,7 +123,8 @@ class Schedule:
         match fault:
             case "damage":
                 with contextlib.suppress(FileNotFoundError):
-                    if paths := sorted(directory.glob("*/orbitsplit/session-*/*/run.json")):
+                    patterns = (f"*/orbitsplit/{name}/run.json" for name in ATTEMPT_PATTERNS)
+                    if paths := sorted(path for item in patterns for path in directory.glob(item)):
                         path = self._random.choice(paths).parent
                         self.damages.append(damage_file(self._random, path))
             case "kill_worker" if not self._has_read_only_worker:
@@ -185,6 +189,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.set_defaults(processes=1, timeout_s=300)
     parser.add_argument("--seeds", type=int, default=200)
     parser.add_argument("--first-seed", type=int, default=0)
+    parser.add_argument("--served", action="store_true", help="Use a served store.")
     return parser.parse_args()
 
 
@@ -194,6 +199,7 @@ def main() -> None:
         command = ["unshare", "--map-root-user", "--mount", "--net", sys.executable, *sys.argv]
         os.execvpe("unshare", command, os.environ | {NAMESPACE_VARIABLE: "1"})
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    os.environ[CLUSTER_STORE_VARIABLE] = str(int(arguments.served))
     with open_campaign(arguments) as campaign:
         expected = run_undisturbed_sweeps(campaign, arguments.scenario, has_files=True)
         counts = campaign.map_jobs(

@@ -70,8 +70,11 @@ class StoreSchedule(Schedule):
     def _inject_fault(self, fault: str) -> None:
         if self._arguments.without_fencing or self._random.random() >= 0.2:
             super()._inject_fault(fault)
-            return
-        # A commit survives a flipped bit, but not its deletion. An artifact has no other copy.
+        else:
+            self._damage_object()
+
+    def _damage_object(self) -> None:
+        """A commit survives a flipped bit, but not its deletion. An artifact has no other copy."""
         paths = [
             path
             for name in ("jobs", "private")

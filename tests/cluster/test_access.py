@@ -80,11 +80,11 @@ UNSAFE_CREATORS = [
 @pytest.mark.parametrize("create_entry", UNSAFE_CREATORS)
 def test_worker_avoids_a_scratch_directory_that_is_not_private(parent_directory, create_entry):
     create_entry(parent_directory / "orbitsplit")
-    directory = tasks._get_scratch_directory()
+    directory = tasks.get_scratch_directory()
     assert directory == parent_directory / f"orbitsplit-{os.geteuid()}"
     assert directory.stat().st_mode & 0o777 == 0o700
     (parent_directory / "orbitsplit").rename(parent_directory / "moved")
-    assert tasks._get_scratch_directory() == directory  # It may hold a job's disks.
+    assert tasks.get_scratch_directory() == directory  # It may hold a job's disks.
 
 
 @pytest.mark.parametrize("create_entry", UNSAFE_CREATORS)
@@ -137,7 +137,7 @@ def test_worker_refuses_a_directory_below_one_of_another_user(parent_directory):
 
 def test_worker_closes_its_own_readable_directory(parent_directory):
     (parent_directory / "orbitsplit").mkdir(mode=0o755)
-    assert tasks._get_scratch_directory().stat().st_mode & 0o777 == 0o700
+    assert tasks.get_scratch_directory().stat().st_mode & 0o777 == 0o700
 
 
 CHECK_LISTENERS = """

@@ -576,7 +576,7 @@ def test_attempt_that_could_not_be_renamed_delays_no_stop(monkeypatch, tmp_path)
     session = SimpleNamespace(directory=directory.parent, running_attempts={})
     monkeypatch.setitem(tasks._sessions, ("worker", "session"), session)
     monkeypatch.setattr(tasks.distributed, "secede", lambda: None)
-    monkeypatch.setattr(tasks, "_get_scratch_directory", lambda: tmp_path)
+    monkeypatch.setattr(tasks, "get_scratch_directory", lambda: tmp_path)
     monkeypatch.setattr(tasks, "remove_orphaned_sessions", pytest.fail)  # It precedes each wait.
     assert tasks._stop_attempt("attempt") == directory
 
@@ -584,6 +584,6 @@ def test_attempt_that_could_not_be_renamed_delays_no_stop(monkeypatch, tmp_path)
 def test_directory_that_is_being_deleted_delays_no_stop(monkeypatch, tmp_path):
     (tmp_path / "session-0/attempt").mkdir(parents=True)
     monkeypatch.setattr(tasks.distributed, "secede", lambda: None)
-    monkeypatch.setattr(tasks, "_get_scratch_directory", lambda: tmp_path)
+    monkeypatch.setattr(tasks, "get_scratch_directory", lambda: tmp_path)
     assert tasks.stop_attempt("attempt") is False
     assert not list(tmp_path.glob("*/attempt/*"))

@@ -2,14 +2,9 @@ import fcntl
 import os
 
 import pytest
+from benchmarks.campaigns.s3_server import S3Server, create_environment, has_only_loopback
 from tests.store.jobs import create_sources
-from tests.store.servers import (
-    S3Server,
-    create_environment,
-    has_only_loopback,
-    set_environment,
-    skip_without_bucket_tools,
-)
+from tests.store.servers import set_environment, skip_without_bucket_tools
 
 from orbitsplit.backends.remote import wire
 from orbitsplit.experiment.store import DirectoryStore, MemoryStore, open_store

@@ -7,13 +7,14 @@ import sys
 import traceback
 
 import pytest
-from tests.store.servers import (
+from benchmarks.campaigns.s3_server import (
     ACCESS_KEY,
     SECRET_KEY,
     FaultProxy,
     create_environment,
-    set_environment,
+    format_error,
 )
+from tests.store.servers import set_environment
 
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.store import (
@@ -36,10 +37,6 @@ def proxy(s3_server, monkeypatch):
 @pytest.fixture
 def store(s3_server, proxy):
     return open_store(s3_server.create_url())
-
-
-def format_error(status, code):
-    return status, {}, f"<Error><Code>{code}</Code><Token-0>{SECRET_KEY}</Token-0></Error>".encode()
 
 
 def test_lost_reply_never_reports_a_second_creation(store, proxy):

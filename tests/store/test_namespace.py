@@ -3,7 +3,8 @@ import subprocess
 import sys
 
 import pytest
-from tests.store.servers import has_only_loopback, skip_without_bucket_tools
+from benchmarks.campaigns.s3_server import has_only_loopback
+from tests.store.servers import skip_without_bucket_tools
 
 ISOLATION = [
     "unshare",
@@ -22,7 +23,15 @@ def test_s3_tests_pass_in_their_own_network_namespace(repository_directory, tmp_
         pytest.skip("this process has such a namespace, and runs them itself")
     if subprocess.run([*ISOLATION, "true"], capture_output=True).returncode:
         pytest.skip("unshare cannot create a network namespace here")
-    command = [sys.executable, "-m", "pytest", "-q", f"--basetemp={tmp_path}", "-k", "bucket"]
+    command = [
+        sys.executable,
+        "-m",
+        "pytest",
+        "-q",
+        f"--basetemp={tmp_path}",
+        "-k",
+        "bucket and not campaign",
+    ]
     environment = {name: value for name, value in os.environ.items() if "XDIST" not in name}
     subprocess.run(
         [*ISOLATION, *command, "tests/store"], cwd=repository_directory, env=environment, check=True

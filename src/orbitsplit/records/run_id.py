@@ -20,6 +20,10 @@ def read_run_id(run_directory: Path, is_strict: bool = True) -> str | None:
     """
     if not os.path.exists(run_directory / INPUTS_FILE):
         return None
+    return _read_directory_id(run_directory, is_strict)
+
+
+def _read_directory_id(run_directory: Path, is_strict: bool = True) -> str:
     with contextlib.suppress(OSError, ValueError):
         run_id, *inodes = (run_directory / RUN_ID_FILE).read_text().split()
         if inodes[: 1 + is_strict] == _format_inodes(run_directory).split()[: 1 + is_strict]:
@@ -29,8 +33,15 @@ def read_run_id(run_directory: Path, is_strict: bool = True) -> str | None:
 
 def claim_run_id(run_directory: Path) -> str:
     """Return the run's identity. A new run, a fork or a copy gets a new one. Hold the run's lock."""
-    if run_id := read_run_id(run_directory):
-        return run_id
+    return read_run_id(run_directory) or _create_directory_id(run_directory)
+
+
+def claim_directory_id(directory: Path) -> str:
+    """Like `claim_run_id`, for a directory that is no run."""
+    return _read_directory_id(directory) or _create_directory_id(directory)
+
+
+def _create_directory_id(run_directory: Path) -> str:
     path, run_id = run_directory / RUN_ID_FILE, uuid.uuid4().hex
     write_atomically(path, b"")  # A copy from `cp -al` shares the former inode.
     with path.open("w") as stream:

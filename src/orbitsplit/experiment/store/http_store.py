@@ -47,6 +47,8 @@ class ServerAddress(NamedTuple):
 
 
 class HttpStore:
+    refusal_error_class: type[StoreError] = StoreRefusedError
+
     def __init__(self, address: ServerAddress, credentials: wire.Credentials) -> None:
         self.address, self.credentials = address, credentials
         host = f"[{address.host}]" if ":" in address.host else address.host
@@ -102,7 +104,7 @@ class HttpStore:
                 connection = self._open_connection(random.SystemRandom().choice(ports), timeout_s)
                 reply = _exchange_messages(connection, method, target, body)
         except ConnectionRefusedError as error:
-            raise StoreRefusedError(f"{self.url}: {error}") from error
+            raise self.refusal_error_class(f"{self.url}: {error}") from error
         except (OSError, http.client.HTTPException) as error:
             self.close()  # After a partition, each of them would cost a timeout.
             raise StoreUnavailableError(f"{self.url}: {error!r}") from error

@@ -53,6 +53,11 @@ from orbitsplit.scenario import Overrides, Sweep
 from orbitsplit.scenario.files import accept_absent_code
 from orbitsplit.system_limits import MAX_PROCESS_COUNT
 
+# With the value 1, `--cluster` serves a store to equal workers, and no job's data passes through Dask.
+# That removes the launcher's lock and GIL from the data path. It is off because `watch` and `verify`
+# do not yet see its running jobs. Turn it on for more than 16 machines (journal/served-store.md).
+CLUSTER_STORE_VARIABLE = "ORBITSPLIT_CLUSTER_STORE"
+
 
 def run_sweep(
     sweep: Sweep | PathLike,
@@ -92,6 +97,7 @@ def run_sweep(
     if len(options := [option for option, is_given in modes.items() if is_given]) > 1:
         raise InputError(f"{options[0]} cannot be combined with {options[1]}")
     is_local = cluster is None and store is None
+    is_served = cluster is not None and os.environ.get(CLUSTER_STORE_VARIABLE) == "1"
     if join:
         from orbitsplit.experiment.sweep.joining.command import JoinedCommand
 
@@ -108,7 +114,7 @@ def run_sweep(
         ).run_sweep()
     with contextlib.ExitStack() as stack:
         # The executor's processes start while the scenarios load.
-        executor = enter_executor(stack, cluster, verify)
+        executor = enter_executor(stack, None if is_served else cluster, verify)
         record = read_sweep_record(directory)
         with accept_absent_code(use_snapshot):
             jobs = load_jobs(sweep, overrides, directory, record)
@@ -120,21 +126,27 @@ def run_sweep(
         finish_replacements(directory)
         create_scheduler: Callable[..., Scheduler] = Scheduler
         checkpoints: dict[str, Path] = {}
-        if (directory / LEASE_DIRECTORY).exists():
+        exclusion = stack.enter_context(contextlib.ExitStack())
+        if has_journal := (directory / LEASE_DIRECTORY).exists():  # It knows each job by its name.
             from orbitsplit.experiment.sweep.joining import exclusive_use  # It imports NumPy.
 
-            shared = stack.enter_context(exclusive_use.exclude_joined_commands(directory, True))
+            shared = exclusion.enter_context(exclusive_use.exclude_joined_commands(directory, True))
             create_scheduler = partial(exclusive_use.AdoptingScheduler, shared=shared)
             checkpoints = shared.unpack_checkpoint_inputs(cache_directory / "checkpoints")
         stored_directories = record.list_stored_directories(directory, checkpoints)
         snapshots = SnapshotStore(stored_directories if use_snapshot else None)
         stack.callback(snapshots.close)
-        if store is not None:
+        if store is not None or is_served:
             from orbitsplit.experiment.sweep.submission.submitter import Submitter
 
-            opened_store = open_store(os.fspath(store), instance_credentials)
+            url = os.fspath(directory / LEASE_DIRECTORY if store is None else store)
             create_scheduler = partial(
-                Submitter, store=opened_store, snapshots=snapshots, stack=stack
+                _enter_cluster(stack, exclusion, str(cluster), directory)
+                if is_served
+                else Submitter,
+                store=open_store(url, instance_credentials),
+                snapshots=snapshots,
+                stack=stack,
             )
         for job in jobs:
             job.attach_snapshot(snapshots.create_job_snapshot(job.scenario))
@@ -151,7 +163,7 @@ def run_sweep(
             verify=verify,
             report=report,
             progress_callback=table.update,
-            has_cluster=cluster is not None,
+            has_cluster=cluster is not None and not is_served,
             has_room_for_pool=process_count >= MIN_STANDING_HOST_COUNT,
         )
         require_recorded_jobs(directory, jobs)
@@ -167,7 +179,6 @@ def run_sweep(
         remove_temporary_files(directory)
         if any(job.continuation.action != "keep" for job in jobs):
             remove_report(directory)
-        has_journal = (directory / LEASE_DIRECTORY).exists()  # It knows each job by its name.
         is_renamed = not has_journal and rename_misnamed_jobs(
             jobs, requested_names, record.list_swept_inputs()
         )
@@ -196,7 +207,7 @@ def run_sweep(
 
         stack.enter_context(table.record_interruption())
         figure_directory = directory if report and not originals else None
-        if store is None:
+        if store is None and not is_served:
             record_platform(platform_choice.select_platform(scheduler))
             scheduler.run_jobs(figure_directory, checks)
         else:
@@ -216,3 +227,16 @@ def run_sweep(
             scheduler.jobs = jobs
         report_path = scheduler.write_report(directory) if report else None
     return create_sweep_result(directory, jobs, verify, report_path)
+
+
+def _enter_cluster(
+    stack: contextlib.ExitStack, exclusion: contextlib.ExitStack, address: str, directory: Path
+) -> Callable[..., Scheduler]:
+    """The cluster's workers take this command's place in the log, which `exclusion` holds."""
+    try:
+        from orbitsplit.experiment.sweep.serving.submitter import ClusterSubmitter, open_cluster
+    except ModuleNotFoundError as error:
+        raise InputError(f"--cluster {address} needs the `cluster` extra: {error}") from error
+    starter = stack.enter_context(open_cluster(address, directory))
+    exclusion.close()
+    return partial(ClusterSubmitter, starter=starter)

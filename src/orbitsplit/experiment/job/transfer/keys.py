@@ -72,6 +72,16 @@ def list_checkpoint_keys(store: Store, job_name: str, first_epoch: int = 0) -> l
     return [key for _, number, key in sorted(ranks, reverse=True) if number >= first_epoch]
 
 
+def list_result_keys(store: Store, job_name: str, first_epoch: int = 0) -> list[str]:
+    """Return those of the results' manifests, the latest first. The log need not have them."""
+    keys = set(store.list_keys(format_job_prefix(job_name)))
+    numbers = sorted({parse_job_key(key)[1] for key in keys}, reverse=True)
+    result_keys = (
+        format_result_key(job_name, number) for number in numbers if number >= first_epoch
+    )
+    return [key for key in result_keys if key in keys]
+
+
 def find_last_checkpoint_key(store: Store, job_name: str, first_epoch: int = 0) -> str | None:
     return next(iter(list_checkpoint_keys(store, job_name, first_epoch)), None)
 

@@ -135,7 +135,7 @@ def get_machine_type() -> MachineType:
 
 def prepare_worker(ended_run_ids: list[str]) -> tuple[str, bytes]:
     """Delete the files that no job needs. Return the source's digest and a `MachineProfile`."""
-    scratch_directory = _get_scratch_directory()
+    scratch_directory = get_scratch_directory()
     remove_orphaned_sessions(scratch_directory)
     for name in set(os.listdir(scratch_directory)).intersection(ended_run_ids):
         shutil.rmtree(scratch_directory / name, ignore_errors=True)
@@ -168,7 +168,7 @@ def serve_session(session_id: str, secret: bytes) -> None:
         with _session_lock:
             task_key, link = _callers[session]
             is_cut_off = link and link.is_open and not _is_closing()
-            if _is_cancelled(task_key) and not (is_cut_off and session.running_attempts):
+            if is_task_cancelled(task_key) and not (is_cut_off and session.running_attempts):
                 remove_session()  # The launcher may open it again while its jobs save checkpoints.
                 return False
         return True
@@ -179,13 +179,13 @@ def serve_session(session_id: str, secret: bytes) -> None:
 
     key = (worker.address, session_id or uuid.uuid4().hex)
     with contextlib.ExitStack() as stack:
-        link = LauncherLink(worker.ip, _create_credentials(secret)) if session_id else None
+        link = LauncherLink(worker.ip, create_credentials(secret)) if session_id else None
         if link:
             stack.callback(link.close)
             worker.log_event(LINK_TOPIC, (session_id, worker.address, link.address))
         with _session_lock:
             is_taken_over = key in _sessions
-            session = _sessions[key] = _sessions.get(key) or Session(_get_scratch_directory())
+            session = _sessions[key] = _sessions.get(key) or Session(get_scratch_directory())
             _callers[session] = worker.get_current_task(), link
         if is_taken_over:
             while _sessions.get(key) is session:
@@ -210,7 +210,7 @@ def preload_inputs(
     directory = session.directory / f"preload-{uuid.uuid4().hex}"
     _write_inputs(directory, scenario_text, inputs)
     task = _relocate_task(msgspec.msgpack.decode(encoded_task, type=Task), session, directory)
-    _run_task(session, task, lambda: None, _is_cancelled)
+    _run_task(session, task, lambda: None, is_task_cancelled)
 
 
 def run_remote_job(
@@ -238,7 +238,7 @@ def await_remote_job(session_id: str, attempt_id: str) -> bytes:
     reply: Future[bytes] | None = wait_for_session(session_id).running_attempts.get(attempt_id)
     if reply:
         return reply.result()
-    if _has_result(attempt_store.find_attempt(_get_scratch_directory(), attempt_id)):
+    if _has_result(attempt_store.find_attempt(get_scratch_directory(), attempt_id)):
         return b""
     raise FileNotFoundError(f"attempt {attempt_id} has ended without a result")
 
@@ -313,7 +313,7 @@ def read_attempt_files(
 ) -> Any:
     """Return the reply of a function of `attempt_files`."""
     distributed.secede()
-    if directory := attempt_store.find_attempt(_get_scratch_directory(), attempt_id):
+    if directory := attempt_store.find_attempt(get_scratch_directory(), attempt_id):
         # The launcher's client would copy `bytes`, with the interpreter's lock held.
         return memoryview(function(directory, message))
     raise FileNotFoundError(f"it has no files of attempt {attempt_id}")
@@ -328,7 +328,7 @@ def release_attempt(attempt_id: str, synced_name: str | None = None) -> bool:
         if synced_name is not None and not attempt_store.is_behind(directory, synced_name):
             return False
         attempt_store.delete_attempt(directory)
-    states = attempt_store.list_attempts(_get_scratch_directory())
+    states = attempt_store.list_attempts(get_scratch_directory())
     attempt_files.discard_states({state.record.attempt_id for state in states})
     return True
 
@@ -339,7 +339,7 @@ def link_upload(session_id: str, name: str, attempt_id: str, first_name: str) ->
 
     directory = wait_for_session(session_id).directory / name
     try:
-        source = attempt_store.find_attempt(_get_scratch_directory(), attempt_id)
+        source = attempt_store.find_attempt(get_scratch_directory(), attempt_id)
         return link_checkpoint(source, directory, first_name) if source else ""
     except (OSError, JobError):
         shutil.rmtree(directory, ignore_errors=True)
@@ -399,7 +399,7 @@ def run_pool(
 
     _write_inputs(directory, scenario_text, inputs)
     return msgspec.msgpack.encode(
-        _run_task(session, task, publish_address, _is_cancelled, interval_s=0)
+        _run_task(session, task, publish_address, is_task_cancelled, interval_s=0)
     )
 
 
@@ -408,7 +408,7 @@ def write_pool_list(session_id: str, list_name: str, content: bytes) -> None:
 
 
 def get_outbox(name: str) -> Path:
-    return _get_scratch_directory() / f"outbox-{name}"
+    return get_scratch_directory() / f"outbox-{name}"
 
 
 def start_agent(
@@ -424,7 +424,7 @@ def start_agent(
     from orbitsplit.backends.remote.agent import AgentSettings
 
     worker = distributed.get_worker()
-    directory = _get_scratch_directory() / run_id / attempt_id / uuid.uuid4().hex
+    directory = get_scratch_directory() / run_id / attempt_id / uuid.uuid4().hex
     wait_for_session(session_id)
     _write_inputs(directory / "scenario", scenario_text, inputs)
     with wire.create_listener(worker.ip) as listener:
@@ -438,7 +438,7 @@ def start_agent(
             str(directory),
             str(directory / "scenario" / SCENARIO_FILE),
             listener.fileno(),
-            _create_credentials(secret),
+            create_credentials(secret),
             SOURCE_DIGEST,
         )
         threading.Thread(
@@ -448,7 +448,7 @@ def start_agent(
     return address, port
 
 
-def _create_credentials(secret: bytes) -> wire.Credentials:
+def create_credentials(secret: bytes) -> wire.Credentials:
     worker = distributed.get_worker()
     tls = read_tls_settings(worker.security, "worker", worker.scheduler.address)
     return wire.Credentials(secret, tls)
@@ -462,7 +462,7 @@ def _relocate_task(
     is_in_sweep: bool = False,
 ) -> Task:
     """Return the launcher's `task` as it runs on this worker."""
-    access = PoolAccess(_create_credentials(pool_secret), distributed.get_worker().ip, is_in_sweep)
+    access = PoolAccess(create_credentials(pool_secret), distributed.get_worker().ip, is_in_sweep)
     return msgspec.structs.replace(
         task,
         directory=str(directory),
@@ -475,7 +475,7 @@ def _relocate_task(
 def wait_for_session(session_id: str) -> Session:
     distributed.secede()  # the session limits the jobs on a machine, not the worker's threads
     while (session := _sessions.get((distributed.get_worker().address, session_id))) is None:
-        if _is_cancelled():
+        if is_task_cancelled():
             raise OSError("the launcher has cancelled the task")
         time.sleep(SESSION_POLL_INTERVAL_S)
     return session
@@ -528,7 +528,7 @@ def _has_result(directory: Path | None) -> bool:
 def _stop_attempt(attempt_id: str) -> Path | None:
     """Return the attempt's directory once its processes have ended, or None if it left no files."""
     distributed.secede()
-    scratch_directory = _get_scratch_directory()
+    scratch_directory = get_scratch_directory()
     deadline_s = time.monotonic() + CANCELLATION_TIMEOUT_S
     while directory := attempt_store.find_attempt(scratch_directory, attempt_id):
         if attempt_store.is_retained(directory) or time.monotonic() > deadline_s:
@@ -562,7 +562,7 @@ def _summarize_machine(directory: Path, lost_machine_count: int) -> None:
     amend_summary(directory, summary | {"cpu_types": cpu_names})
 
 
-def _is_cancelled(task_key: Any = None) -> bool:
+def is_task_cancelled(task_key: Any = None) -> bool:
     """Without `task_key`, it is the Dask task of this thread."""
     worker = distributed.get_worker()
     state = worker.state.tasks.get(task_key or worker.get_current_task())
@@ -603,7 +603,7 @@ class _ProgressPublisher:
         distributed.get_worker().log_event(PROGRESS_TOPIC, msgspec.msgpack.encode(progress))
 
 
-def _get_scratch_directory() -> Path:
+def get_scratch_directory() -> Path:
     """Return a directory beside the worker's own, which Dask deletes when the worker restarts."""
     return prepare_scratch_directory(Path(distributed.get_worker().local_directory).parent)
 

@@ -32,7 +32,7 @@ def get_epoch_directory(sweep_directory: Path, lease: Lease | Published) -> Path
     return sweep_directory / RESULT_DIRECTORY / lease.job_name / name
 
 
-def create_epoch_directory(sweep_directory: Path, lease: Lease) -> Path:
+def create_epoch_directory(sweep_directory: Path, lease: Lease | Published) -> Path:
     path = get_epoch_directory(sweep_directory, lease)
     for directory in (path.parents[1], path.parent, path):
         create_shared_directory(directory)

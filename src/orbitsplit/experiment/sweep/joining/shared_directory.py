@@ -11,16 +11,22 @@ from collections.abc import Container, Iterable, Iterator
 from pathlib import Path
 
 from orbitsplit.errors import InputError, JobError
-from orbitsplit.experiment.job.transfer import delete_job_objects
+from orbitsplit.experiment.job.transfer import ResultDefectError, delete_job_objects, stage_result
 from orbitsplit.experiment.job.transfer.keys import (
     list_checkpoint_keys,
+    list_result_keys,
     parse_job_key,
 )
 from orbitsplit.experiment.store import DamagedObjectError, DirectoryStore, Manifest, read_manifest
 from orbitsplit.experiment.store.download import update_directory
 from orbitsplit.experiment.sweep.joining import former_leases
-from orbitsplit.experiment.sweep.joining.results import install_result, remove_staged_results
-from orbitsplit.experiment.sweep.log.entries import REPORT_LEASE, Published
+from orbitsplit.experiment.sweep.joining.results import (
+    RESULT_NAME,
+    create_epoch_directory,
+    install_result,
+    remove_staged_results,
+)
+from orbitsplit.experiment.sweep.log.entries import REPORT_LEASE, Published, ResultRejected
 from orbitsplit.experiment.sweep.log.membership import RejoinError
 from orbitsplit.experiment.sweep.log.sweep_log import SweepLog
 from orbitsplit.experiment.sweep.replacement import finish_replacements, rename_once
@@ -54,12 +60,34 @@ class SharedDirectory:
             result.job_name != REPORT_LEASE
             and self._installed_results.get(result.job_name) != result
         ):
+            if result.manifest_key and not self._stage_stored_result(result):
+                return
             install_result(self.path, result)
+            if result.manifest_key and not result.failure:  # No other command may stage it again.
+                self.log.store.delete_object(result.manifest_key)
             self._installed_results[result.job_name] = result
 
     def install_results(self) -> None:
-        for result in self.log.state.results.values():
+        for result in list(self.log.state.results.values()):
             self.install_result(result)
+
+    def _stage_stored_result(self, result: Published) -> bool:
+        """Stage what a command with `--cluster` has left uninstalled. Return False if it is damaged."""
+        store, name = self.log.store, result.job_name
+        if result.failure or result.manifest_key not in list_result_keys(store, name, result.epoch):
+            return True
+        directory = create_epoch_directory(self.path, result)
+        create_shared_directory((stored := self.path / layout.JOB_DIRECTORY / name).parent)
+        try:
+            stage_result(store, result.manifest_key, staging := directory / self.worker_id, stored)
+        except (DamagedObjectError, ResultDefectError):
+            shutil.rmtree(staging, ignore_errors=True)
+            if result.manifest_key not in list_result_keys(store, name, result.epoch):
+                return True  # Another command has installed it.
+            self.log.append_entry(ResultRejected(name, result.epoch))
+            return False
+        rename_once(staging, directory / RESULT_NAME)
+        return True
 
     def remove_superseded_files(self, result: Published) -> None:
         """`result` is installed. The checkpoints of a failed job stay for a later command."""

@@ -35,6 +35,7 @@ class ResultStager:
         self._calls: dict[str, tuple[Future[None], Published | None]] = {}  # None for a checkpoint
         self._deletions: set[Future[None]] = set()
         self._checkpoint_keys: dict[str, str] = {}  # the last that was requested, by job
+        self.keeps_results = True  # in the store, after their installation
         self._run_id = uuid.uuid4().hex
 
     def get_staging_directory(self, job_name: str) -> Path:
@@ -90,12 +91,12 @@ class ResultStager:
         return bool(futures)
 
     def remove_job_files(self, result: Published) -> None:
-        """`result` is installed. The store keeps it, but no longer needs its checkpoints."""
+        """`result` is installed. The store no longer needs its checkpoints."""
         name = result.job_name
         self._checkpoint_keys.pop(name, None)
         shutil.rmtree(self._staging_directory / name, ignore_errors=True)
         if not result.failure:
-            arguments = self._store, name, result.epoch, result.manifest_key
+            arguments = self._store, name, result.epoch, result.manifest_key * self.keeps_results
             self._deletions.add(self._pool.submit(delete_job_objects, *arguments))
 
     def close(self) -> None:

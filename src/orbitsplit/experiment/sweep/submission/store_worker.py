@@ -4,7 +4,7 @@ import contextlib
 import errno
 import logging
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -60,16 +60,17 @@ def run_worker(
     """
     store = open_store(store, instance_credentials) if isinstance(store, str) else store
     supervisor = WorkerSupervisor(host)
+    create_worker = partial(StoreWorker, progress_callback=progress_callback)
     try:
-        supervisor.run_sessions(partial(_run_session, supervisor, store, progress_callback))
+        supervisor.run_sessions(partial(run_store_session, supervisor, store, create_worker))
     except StoreDeniedError as error:
         raise InputError(f"the store denies access: {error}") from error
 
 
-def _run_session(
+def run_store_session(
     supervisor: WorkerSupervisor,
     store: Store,
-    progress_callback: ProgressCallback | None,
+    create_worker: Callable[..., "StoreWorker"],
     session: Session,
 ) -> None:
     directory, process_count = session.local_directory, measure_machine().process_count
@@ -90,13 +91,12 @@ def _run_session(
         return [membership.create_joined_entry(state.generation_id, platform)]
 
     outages.retry_call(partial(membership.log.append_entries, create_entries))
-    worker = session.worker = StoreWorker(
+    worker = session.worker = create_worker(
         jobs=[],
         cache_directory=directory / layout.CACHE_DIRECTORY,
         is_sweep=True,
         process_limit=fit_process_limit(submission.process_limit, process_count),
         verify=submission.verify,
-        progress_callback=progress_callback,
         has_room_for_pool=process_count >= MIN_STANDING_HOST_COUNT,
         executor=session.executor,
         membership=membership,

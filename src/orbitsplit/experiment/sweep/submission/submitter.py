@@ -92,9 +92,6 @@ class Submitter(Scheduler):
         """Raise InputError if the store is unusable, or has one of the jobs with other settings."""
         super().__post_init__()
         self._output_directory, runtime = self.cache_directory.parent, self.jobs[0].scenario.runtime
-        if isinstance(self.store, DirectoryStore):
-            _require_separate_directories(self.store.directory, self._output_directory)
-            require_trusted_directory(self.store.directory)
         require_one_file_system(self._output_directory, layout.CACHE_DIRECTORY, "--store")
         self.log = SweepLog(self.store)
         self._monitor = HeartbeatMonitor(self.log)
@@ -103,6 +100,12 @@ class Submitter(Scheduler):
         self.stack.callback(self._stager.close)
         self._rejected_count, self._change_count = -1, 0  # in the log, at the last submission
         self._worker_s, self._retry_s = time.monotonic(), -math.inf
+        self._prepare_store()
+
+    def _prepare_store(self) -> None:
+        if isinstance(self.store, DirectoryStore):
+            _require_separate_directories(self.store.directory, self._output_directory)
+            require_trusted_directory(self.store.directory)
         try:
             self._outages.retry_call(partial(prepare_store, self.store))
             self._outages.retry_call(self._check_changes)
@@ -192,11 +195,14 @@ class Submitter(Scheduler):
             if changes[job.name] == "change_limit":
                 entries[job.name] = LimitChanged(job.name, submission_id)
                 continue
-            if base_key := create_private_key("records") if job.directory.exists() else "":
+            if base_key := self._create_base_key(job) if job.directory.exists() else "":
                 upload_stored_job(self.store, base_key, job.directory)
             digest = compute_job_digest(job.inputs)
             entries[job.name] = JobAdded(job.name, digest, submission_id, base_key)
         return entries
+
+    def _create_base_key(self, job: ScheduledJob) -> str:
+        return create_private_key("records")
 
     def _update_jobs(self) -> None:
         if self._rejected_count != len(self.log.state.rejected_ids):

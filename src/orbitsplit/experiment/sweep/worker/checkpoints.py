@@ -9,6 +9,7 @@ from orbitsplit.backends.build_identity import SOURCE_DIGEST
 from orbitsplit.errors import InputError, is_caused_by_storage
 from orbitsplit.experiment.job.continuation.decision import (
     Continuation,
+    Refusal,
     Request,
     decide_continuation,
 )
@@ -43,18 +44,23 @@ def adopt_checkpoint(store: Store, job: ScheduledJob, first_epoch: int, epoch: i
 
 def can_continue_from(job: ScheduledJob, directory: Path) -> bool:
     """Return whether the checkpoint in `directory` has the job's settings and files."""
+    return decide_stored_continuation(job, directory) == Continuation("resume")
+
+
+def decide_stored_continuation(job: ScheduledJob, directory: Path) -> Continuation | Refusal | None:
+    """Return how `job` would continue from the records in `directory`, or None if they are damaged."""
     try:
         inputs = read_json(directory / layout.INPUTS_FILE, dict[str, str])
         files = read_stored_files(directory, inputs)
     except InputError as error:
         if is_caused_by_storage(error):
             raise
-        return False
+        return None
     differences = (
         next(files.list_differences(job.snapshot.get_current()), "") if job.snapshot else ""
     )
     request = Request(job.inputs, is_in_sweep=True, file_differences=differences)
-    return decide_continuation(read_stored_job(directory), request) == Continuation("resume")
+    return decide_continuation(read_stored_job(directory), request)
 
 
 def find_setting_defect(job: ScheduledJob, directory: Path) -> str | None:

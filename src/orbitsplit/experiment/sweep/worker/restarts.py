@@ -86,11 +86,14 @@ class WorkerSupervisor:
         session.membership = Membership(log, self.worker_id, core_count, self.lease_timeout_s)
         return session.membership
 
+    def _create_local_directory(self, stack: contextlib.ExitStack) -> Path:
+        return stack.enter_context(contextlib.closing(PrivateDirectory(LOCAL_KIND))).path
+
     @contextlib.contextmanager
     def _open_session(self) -> Iterator[Session]:
         remove_orphans(LOCAL_KIND)
         with contextlib.ExitStack() as stack:
-            directory = stack.enter_context(contextlib.closing(PrivateDirectory(LOCAL_KIND))).path
+            directory = self._create_local_directory(stack)
             (directory / layout.CACHE_DIRECTORY).mkdir()
             executor_stack = stack.enter_context(contextlib.ExitStack())
             local_executor = executor_stack.enter_context(contextlib.closing(LocalExecutor()))

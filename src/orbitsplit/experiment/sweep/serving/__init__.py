@@ -1,0 +1,1 @@
+"""`sweep --cluster` on a store: the command serves it, and each Dask worker starts one worker process."""
