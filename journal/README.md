@@ -53,6 +53,7 @@ and a later one can supersede it. [The manual](../README.md#documentation) descr
 - [Batteries](batteries.md)
 - [Seasons, idle drain and solar charging](seasons.md)
 - [Sensor types: one split model, and a cut for each type](sensor-types.md)
+- [Unlabelled clips: a filter in the partition, and views as one batch](unlabelled-clips.md)
 
 ## Learning
 

@@ -56,6 +56,7 @@ FEATURES = {
     "privacy": ("privacy", [{}, {"clip_norm": 0.1, "noise_multiplier": 0}]),
     "labels": ("oracle", [{}, {"is_multilabel": True}]),
     "speed": ("oracle", [{}, {"has_slow_sensor": True}]),
+    "unlabelled": ("oracle", [{}, {"unlabelled": "omitted"}, {"unlabelled": "fixmatch"}]),
 }
 
 
@@ -90,6 +91,14 @@ class Job:
         self.training, self.strategy = self.tables["training"], self.tables["strategy"]
         self.clip_norm, model = self.tables["privacy"].get("clip_norm"), self.tables["model"]
         self.is_multilabel = "is_multilabel" in self.tables["oracle"]
+        self.has_views = self.tables["oracle"].get("unlabelled") == "fixmatch"
+        self.is_labelled = (np.arange(CLIP_COUNT) % 5 < 4) | (
+            "unlabelled" not in self.tables["oracle"]
+        )
+        if self.has_views:
+            name = "AlgorithmAndFixMatch" if "algorithm_factory" in self.training else "FixMatch"
+            self.training["algorithm_factory"] = f"{DIRECTORY}/algorithm.py:{name}"
+            self.training["algorithm_arguments"] = {"is_multilabel": self.is_multilabel}
         self.optimizer = self.strategy.get("optimizer", "adaptive")
         is_adaptive = self.optimizer == "adaptive"
         self.logit_adjustment = 1 if is_adaptive else 0
@@ -117,21 +126,21 @@ class Job:
         return self.training.get("steps_per_round") or math.ceil(self.clip_counts[sensor] / 8)
 
     def get_batch(self, sensor):
-        return [torch.tensor(item[[sensor] * 8]).float() for item in (self.images, self.flags)]
+        """Return the clips, the flags of their classes, and whether each has a label."""
+        assert self.has_views or self.is_labelled[sensor]
+        items = self.images, self.flags & self.is_labelled[:, None], self.is_labelled
+        clips, flags, is_labelled = (torch.tensor(item[[sensor] * 8]) for item in items)
+        clips = torch.cat([clips, clips.flip(3)]) if self.has_views else clips
+        return clips, flags.float(), is_labelled
 
     def get_relative_weight(self, entry):
         return 1 if self.clip_norm else entry["clip_count"]
 
     def run_job(self, directory, version_count):
         labels = self.flags if self.is_multilabel else self.labels
-        arrays = {"images": self.images, "labels": labels}
+        arrays = {"train_labels": np.where(self.is_labelled, labels.T, -1).T, "test_labels": labels}
         np.savez(
-            directory / "clips.npz",
-            **{
-                f"{split}_{name}": item
-                for split in ("train", "test")
-                for name, item in arrays.items()
-            },
+            directory / "clips.npz", train_images=self.images, test_images=self.images, **arrays
         )
         rows = [f"{sensor},{sensor}\n" * count for sensor, count in enumerate(self.clip_counts)]
         (directory / "partition.csv").write_text("sensor,clip_index\n" + "".join(rows))

@@ -10,17 +10,23 @@ FRONT_PREFIXES = ("conv1", "norm1")
 MOMENTUM = 0.1
 
 
-def compute_loss(logits, targets, is_multilabel, adjustment):
-    """`targets` has a row of flags for each clip."""
-    clip_count, class_count = logits.shape
+def compute_loss(job, logits, targets, is_labelled):
+    """`targets` has a row of flags for each clip. With views, each sensor has 8 weak, then 8 strong."""
+    clip_count, class_count = int(is_labelled.sum()), logits.shape[1]
     counts, added = targets.sum(0), 0.4 * clip_count / class_count + 1e-8
-    if not is_multilabel:
-        return functional.cross_entropy(logits + adjustment * (counts + added).log(), targets)
-    odds = (counts + added) / ((clip_count - counts) / (class_count - 1) + added)
-    losses = functional.binary_cross_entropy_with_logits(
-        logits + adjustment * odds.log(), targets, reduction="sum"
-    )
-    return losses / clip_count
+    odds = counts + added
+    if job.is_multilabel:
+        odds = odds / ((clip_count - counts) / (class_count - 1) + added)
+    if job.has_views:
+        weak, strong = torch.cat(logits.split(8)[::2]), torch.cat(logits.split(8)[1::2])
+        guesses = torch.sigmoid(weak) if job.is_multilabel else torch.softmax(2 * weak, 1)
+        logits = torch.cat([weak[is_labelled], strong[~is_labelled]])
+        targets = torch.cat([targets[is_labelled], guesses[~is_labelled].detach()])
+    logits = logits + job.logit_adjustment * bool(clip_count) * odds.log()
+    if not job.is_multilabel:
+        return functional.cross_entropy(logits, targets)
+    losses = functional.binary_cross_entropy_with_logits(logits, targets, reduction="sum")
+    return losses / len(targets)
 
 
 def compute_learning_rate(training, version):
@@ -117,9 +123,8 @@ def train_round(job, model, base_version, steps, corrections):
             values = torch.cat(
                 [fronts[sensor].model.run_front(batch[0]) for sensor, batch in pairs]
             )
-            targets = torch.cat([batch[1] for batch in batches])
-            logits = back.model.run_back(values)
-            compute_loss(logits, targets, job.is_multilabel, job.logit_adjustment).backward()
+            targets, is_labelled = (torch.cat([batch[i] for batch in batches]) for i in (1, 2))
+            compute_loss(job, back.model.run_back(values), targets, is_labelled).backward()
             back_square, squares = back.correct_gradient(1), []
             for sensor in group:
                 square = fronts[sensor].correct_gradient(len(group))

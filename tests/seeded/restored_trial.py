@@ -11,8 +11,8 @@ from collections import Counter
 from pathlib import Path
 
 import msgspec
+from tests.seeded.feature_scenarios import add_features
 from tests.seeded.scenarios import TYPE_SEED_OFFSET, draw_specification
-from tests.seeded.type_scenarios import add_sensor_types
 
 from orbitsplit.backends.host_files import RunFiles
 from orbitsplit.backends.in_process import InProcessBackend
@@ -41,11 +41,11 @@ class SavedJob:
     def __init__(self, seed, directory):
         for name in ("history", "links", "checkpoints/blobs"):
             (directory / name).mkdir(parents=True, exist_ok=True)
-        has_types, seed = divmod(seed, TYPE_SEED_OFFSET)
+        feature_bits, seed = divmod(seed, TYPE_SEED_OFFSET)
         specification = draw_specification(random.Random(seed), seed, directory)
         scenario = specification.scenario
         self.stop_us = int(specification.fault_end_s * SECOND_US)
-        self.world = build_world(add_sensor_types(seed, scenario) if has_types else scenario)
+        self.world = build_world(add_features(feature_bits, seed, scenario))
         self.directory = directory
         self.files = UnsyncedFiles(self.world, directory, DESCRIPTOR_LIMIT)
         self.backend = InProcessBackend(self.world, self.files)

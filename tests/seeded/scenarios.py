@@ -53,6 +53,8 @@ TIGHT_SEEDS = range(5_000_000_000, 5_200_000_000)
 FIRST_ROBUST_OFFSET = 240_000_000
 # This many seeds later, a trial is repeated with sensor types (`type_scenarios.py`).
 TYPE_SEED_OFFSET = 10_000_000_000
+# Likewise with unlabelled clips, and after both offsets with both (`feature_scenarios.py`).
+UNLABELLED_SEED_OFFSET = 2 * TYPE_SEED_OFFSET
 GROUND_TIME_FACTOR = 3  # A carried cycle takes several pass windows.
 FAULT_WINDOW_COUNT = 12  # faults begin within this many pass windows
 RECOVERY_WINDOW_COUNT = 80  # the contact plan continues for this many more

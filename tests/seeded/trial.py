@@ -14,11 +14,11 @@ from msgspec.structs import replace
 from tests.seeded import promises
 from tests.seeded.agreement import find_disagreements
 from tests.seeded.fakes import CrashingBackend, MemoryFiles
+from tests.seeded.feature_scenarios import add_features
 from tests.seeded.promises import ViolationError, require, select_rows
 from tests.seeded.run_directory import write_run_directory
 from tests.seeded.scenarios import KILL_PROFILES, TIGHT_SEEDS, TYPE_SEED_OFFSET, draw_specification
 from tests.seeded.tight_scenarios import draw_tight_specification
-from tests.seeded.type_scenarios import add_sensor_types
 
 from orbitsplit.backends.recovery import read_versions
 from orbitsplit.errors import JobError
@@ -39,15 +39,13 @@ MAX_DUPLICATION_FACTOR = 2
 
 class Trial:
     def __init__(self, seed, draw=None):
-        has_types, seed = divmod(seed, TYPE_SEED_OFFSET)
+        feature_bits, seed = divmod(seed, TYPE_SEED_OFFSET)
         draw = draw or (draw_tight_specification if seed in TIGHT_SEEDS else draw_specification)
         self._generator = generator = random.Random(seed)
         self._directory = tempfile.TemporaryDirectory(prefix="trial-")
         specification = draw(generator, seed, Path(self._directory.name))
-        if has_types:
-            scenario = add_sensor_types(seed, specification.scenario)
-            specification = dataclasses.replace(specification, scenario=scenario)
-        self.specification = specification
+        scenario = add_features(feature_bits, seed, specification.scenario)
+        self.specification = specification = dataclasses.replace(specification, scenario=scenario)
         self.profile = specification.profile
         self.world = build_world(specification.scenario)
         self._core_nodes = self.world.node_table.core_nodes

@@ -53,6 +53,12 @@ def import_recordings(
             "species, split and sensor; a level with another name is ignored.",
         ),
     ] = None,
+    unlabelled: Annotated[
+        Path | None,
+        typer.Option(
+            metavar="DIRECTORY", help="Recordings without labels, which join the training split."
+        ),
+    ] = None,
     clip_duration_s: Annotated[
         float, typer.Option(help="Length of a clip.")
     ] = ClipSettings.clip_duration_s,
@@ -120,6 +126,7 @@ def import_recordings(
             progress_callback,
             settings=settings,
             layout=layout,
+            unlabelled=unlabelled,
             test_fraction=test_fraction,
             validation_fraction=validation_fraction,
             seed=seed,
@@ -141,6 +148,8 @@ def import_recordings(
     )
     for name, count in zip(report.class_names, report.class_train_clip_counts, strict=True):
         print(f"  {name}: {count} training clips")
+    if report.unlabelled_clip_count:
+        print(f"  without a label: {report.unlabelled_clip_count} training clips")
     if report.multilabel_clip_count:
         print(
             f"{report.multilabel_clip_count} clips hold several species, so the data set is multi-label"

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from orbitsplit.data.datasets import Dataset
 from orbitsplit.data.shares import Integers
+from orbitsplit.data.unlabelled import NO_LABEL
 from orbitsplit.errors import InputError
 from orbitsplit.fleet.columns import check_column, get_index_column, read_node_table
 from orbitsplit.scenario import Scenario
@@ -44,15 +45,19 @@ def read_arrivals(path: Path, sensor_count: int, clip_count: int) -> Arrivals:
 class SeasonSampler:
     """Draws for each clip a uniform time of its species' seasons, from one random stream.
 
-    A clip with several labels follows the species whose seasons are the shortest.
+    A clip with several labels follows the species whose seasons are the shortest. An unlabelled
+    clip has the last schedule, which is the longest.
     """
 
     def __init__(self, scenario: Scenario, dataset: Dataset, region_names: Sequence[str]) -> None:
         schedules, indices = _list_schedules(scenario, dataset.class_names, region_names)
-        self._columns = labels = dataset.train_labels  # of `_schedule_indices`, by clip
-        if dataset.is_multilabel:  # The last schedule is the longest, for a clip without a label.
-            last, self._columns = len(schedules) - 1, np.arange(len(labels))
-            indices = np.stack([np.where(labels, row, last).min(axis=1) for row in indices])
+        labels, last = dataset.train_labels, len(schedules) - 1
+        if dataset.is_multilabel:
+            self._columns = np.arange(len(labels))  # of `_schedule_indices`, by clip
+            indices = np.stack([np.where(labels > 0, row, last).min(axis=1) for row in indices])
+        else:
+            self._columns = np.where(labels == NO_LABEL, dataset.class_count, labels)
+            indices = np.pad(indices, ((0, 0), (0, 1)), constant_values=last)
         self._schedule_indices = indices
         self._generator = np.random.default_rng([scenario.get_world_seed(), *b"seasons"])
         # The periods of all schedules follow each other on one axis.

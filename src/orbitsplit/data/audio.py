@@ -1,4 +1,4 @@
-"""Imports labelled recordings as a data set."""
+"""Imports recordings as a data set."""
 
 import contextlib
 import hashlib
@@ -30,6 +30,8 @@ from orbitsplit.data.labelling import decode_file
 from orbitsplit.data.recording import Recording
 from orbitsplit.data.recordings import find_recordings
 from orbitsplit.data.splits import Decoded, Skip, assign_splits
+from orbitsplit.data.unlabelled import NO_LABEL, replace_labels
+from orbitsplit.data.unlabelled_recordings import drop_copies, find_unlabelled_recordings
 from orbitsplit.errors import InputError
 from orbitsplit.process_pool import map_in_pool
 from orbitsplit.system_limits import count_workers
@@ -58,6 +60,7 @@ class ImportReport:
     multilabel_clip_count: int
     suggested_clip_duration_s: float | None
     class_train_clip_counts: list[int]
+    unlabelled_clip_count: int = 0  # of the training clips
 
 
 def import_audio(
@@ -67,6 +70,7 @@ def import_audio(
     *,
     settings: ClipSettings | None = None,
     layout: str | None = None,
+    unlabelled: Path | str | None = None,
     test_fraction: float | None = None,
     validation_fraction: float | None = None,
     seed: int | None = None,
@@ -79,6 +83,7 @@ def import_audio(
 
     That is an `.npz` file or, if its name has no suffix, a directory of `.npy` files.
     `layout`, such as "{site}/{species}", states what each directory level of `source` means.
+    The recordings in the directory `unlabelled` become training clips with the label -1.
     Unless `source` has its own splits, about `test_fraction` (0.2) and `validation_fraction`
     (0.1) of each species' files, selected by `seed` (0), supply those splits. `no_call_class`
     declares the annotations complete, and names the class of all other time. If `source` names
@@ -101,6 +106,9 @@ def import_audio(
         ignore_annotations=ignore_annotations,
         ignore_split_directories=test_fraction is not None,
     )
+    others: list[Recording] = []
+    if unlabelled is not None:
+        recordings, others = find_unlabelled_recordings(Path(unlabelled), source, recordings)
     if any(recording.split for recording in recordings):
         if source.is_dir() and (validation_fraction, seed) != (None, None):
             raise InputError(
@@ -116,6 +124,8 @@ def import_audio(
         validation_fraction = DEFAULT_VALIDATION_FRACTION
     partition_path = None
     is_trainable = any(row.split in (None, "train") for row in recordings if not row.skip_reason)
+    if others and not is_trainable:
+        raise InputError(f"{source}: unlabelled needs a source with labelled training recordings")
     if is_trainable and any(recording.sensor is not None for recording in recordings):
         partition_path = output.with_suffix(".partition.csv")
         _check_output(partition_path)
@@ -125,11 +135,18 @@ def import_audio(
         next((r.species for r in recordings if r.is_unannotated_time and r.species), None),
     )
     with open_spool(output) as spool:
-        results = _decode_all(recordings, origin, worker_count, progress_callback, spool)
+        results = _decode_all(recordings + others, origin, worker_count, progress_callback, spool)
+        results, other_results = results[: len(recordings)], results[len(recordings) :]
         splits, skipped = assign_splits(
             results, test_fraction or DEFAULT_TEST_FRACTION, validation_fraction or 0, seed or 0
         )
         class_names = _list_class_names(source, recordings, splits, skipped, is_trainable)
+        split_warnings = _list_split_warnings(splits, class_names)
+        if others:
+            added, other_skips = drop_copies(other_results, itertools.chain(*splits.values()))
+            _require_unlabelled_clip(added, other_skips)
+            splits["train"] += added
+            skipped += sorted(other_skips)
         arrays, sensors = {"class_names": np.array(class_names)}, {}
         for split, members in splits.items():
             split_arrays, sensors[split] = _collect_arrays(members, class_names, spool)
@@ -141,8 +158,13 @@ def import_audio(
             .sum(axis=0)
             .tolist()
         )
+        is_unlabelled = np.asarray(~arrays["train_labels"].any(axis=1) if others else [], bool)
         if not multilabel_count:
             arrays |= {name: arrays[name].argmax(axis=1) for name in label_names}
+        if others:
+            arrays["train_labels"] = replace_labels(
+                arrays["train_labels"], ~is_unlabelled, NO_LABEL
+            )
         rates_hz = {split: _find_rate_range_hz(members) for split, members in splits.items()}
         no_call_name = origin.no_call_class if origin.no_call_class in class_names else None
         origin = ClipOrigin(
@@ -156,7 +178,7 @@ def import_audio(
         write_outputs(output, arrays, spool, partition_path, sensors.get("train", []))
     loaded = [decoded for members in splits.values() for decoded in members]
     return ImportReport(
-        found_count=len(recordings),
+        found_count=len(recordings) + len(others),
         loaded_count=len(loaded),
         skipped=skipped,
         class_names=class_names,
@@ -167,7 +189,7 @@ def import_audio(
             *sorted({decoded.recording.warning for decoded in loaded} - {""}),
             *sorted({f"{d.recording.name}: {text}" for d in loaded for text in d.warnings}),
             *_list_rate_warnings(loaded, settings),
-            *_list_split_warnings(splits, class_names),
+            *split_warnings,
             *_list_validation_warnings(splits, class_names, bool(validation_fraction)),
         ],
         validation_clip_count=len(arrays.get("validation_labels", ())),
@@ -176,7 +198,14 @@ def import_audio(
         multilabel_clip_count=multilabel_count,
         suggested_clip_duration_s=_suggest_clip_duration(loaded, settings),
         class_train_clip_counts=class_train_clip_counts,
+        unlabelled_clip_count=int(is_unlabelled.sum()),
     )
+
+
+def _require_unlabelled_clip(added: list[Decoded], skipped: list[Skip]) -> None:
+    if not added:
+        lines = [f"\n  {file}: {reason}" for file, reason in skipped[:_LISTED_SKIP_COUNT]]
+        raise InputError(f"all {len(skipped)} unlabelled recordings were skipped{''.join(lines)}")
 
 
 def _list_class_names(
@@ -277,7 +306,7 @@ def _decode_all(
     progress_callback: ProgressCallback | None,
     spool: ClipSpool,
 ) -> list[Decoded | Skip]:
-    """Decode each file once."""
+    """Decode each file once. The results are in the order of each file's first row."""
     by_path = defaultdict(list)
     for recording in recordings:
         by_path[recording.path].append(recording)
@@ -326,7 +355,8 @@ def _collect_arrays(
             rows.append(row_by_clip.setdefault(key, len(clips)))
             if rows[-1] == len(clips):
                 clips.append((decoded, index))
-        label_pairs += [(row, labels[decoded.recording.species]) for row in rows]
+        if decoded.recording.species:
+            label_pairs += [(row, labels[decoded.recording.species]) for row in rows]
         label_pairs += [
             (rows[i], labels[name]) for i, name in decoded.other_labels if name in labels
         ]

@@ -27,6 +27,7 @@ from orbitsplit.data.clip_array import ClipArray, Images, Statistics
 from orbitsplit.data.clip_settings import ClipOrigin
 from orbitsplit.data.mapped_file import MappedFile
 from orbitsplit.data.synthetic import generate_calls
+from orbitsplit.data.unlabelled import NO_LABEL
 from orbitsplit.errors import InputError
 from orbitsplit.records.file_digests import hash_input, read_file_stamp
 from orbitsplit.scenario import Scenario
@@ -44,7 +45,9 @@ MAX_CONVERTED_BYTE_COUNT = 256 << 20
 # Of the available memory. No estimate covers the data sets that only the cache holds.
 MAX_CACHED_MEMORY_FRACTION = 0.05
 
-Labels = NDArray[Any]  # N int64 class indices, or N x classes Boolean flags
+# N int64 class indices, or N x classes Boolean flags. Training labels can have `NO_LABEL`, and their
+# flags are then int8.
+Labels = NDArray[Any]
 
 
 class Scaling(NamedTuple):
@@ -363,25 +366,32 @@ def _convert_labels(arrays: Arrays, split: str) -> Labels:
             f"{name} has dtype {array.dtype}; expected class indices, with names in class_names"
         )
     if array.size > clip_count:
-        return _convert_flags(array, name)
-    values = array.reshape(-1).astype(np.float64)
-    is_valid = (values >= 0) & (values < MAX_CLASS_COUNT) & (values == np.floor(values))
+        return _convert_flags(array, split)
+    values, minimum = array.reshape(-1).astype(np.float64), NO_LABEL if split == "train" else 0
+    is_valid = (values >= minimum) & (values < MAX_CLASS_COUNT) & (values == np.floor(values))
     if not is_valid.all():
         index = is_valid.argmin()
         raise InputError(
             f"{name}[{index}] = {array.flat[index]} must be an integer between 0 and "
-            f"{MAX_CLASS_COUNT - 1}"
+            f"{MAX_CLASS_COUNT - 1}; {NO_LABEL} marks an unlabelled clip, in train_labels alone"
         )
     return values.astype(np.int64)
 
 
-def _convert_flags(array: NDArray[Any], name: str) -> Labels:
+def _convert_flags(array: NDArray[Any], split: str) -> Labels:
+    name = f"{split}_labels"
     if array.shape[1] > MAX_CLASS_COUNT:
         raise InputError(f"{name} has {array.shape[1]} classes; the limit is {MAX_CLASS_COUNT}")
     flags = np.ascontiguousarray(array == 1)
-    if not (is_valid := flags | (array == 0)).all():
+    is_unlabelled = (array == NO_LABEL).all(axis=1, keepdims=True) & (split == "train")
+    if not (is_valid := flags | (array == 0) | is_unlabelled).all():
         row, column = np.unravel_index(is_valid.argmin(), array.shape)
-        raise InputError(f"{name}[{row}, {column}] = {array[row, column]} must be 0 or 1")
+        raise InputError(
+            f"{name}[{row}, {column}] = {array[row, column]} must be 0 or 1; a whole row of "
+            f"{NO_LABEL} marks an unlabelled clip, in train_labels alone"
+        )
+    if is_unlabelled.any():
+        return np.ascontiguousarray(array, np.int8)
     if not flags.any():
         raise InputError(f"every value of {name} is 0")
     return flags

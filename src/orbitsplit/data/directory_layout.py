@@ -48,7 +48,7 @@ def label_by_directory(
             source.joinpath(*parts, name),
             "/".join((*parts, name)),
             species.get(parts, ""),
-            skip_reason=_get_skip_reason(name, parts in species),
+            skip_reason=get_skip_reason(name, parts in species),
             species_depth=depth if parts in species else None,
             warning=warning,
         )
@@ -57,7 +57,7 @@ def label_by_directory(
     ], layout_error
 
 
-def _get_skip_reason(name: str, has_species: bool) -> str:
+def get_skip_reason(name: str, has_species: bool) -> str:
     if name.startswith(_APPLE_DOUBLE_PREFIX):
         return "it holds macOS's attributes of another file"
     return "" if has_species else _NO_SPECIES_REASON
@@ -101,7 +101,7 @@ def apply_layout(recordings: list[Recording], layout: LayoutTemplate) -> list[Re
     return [
         _skip_recording(row, f"outside the layout {layout.text!r}")
         if fields[_get_parts(row)] is None
-        else replace(row, sensor=sensors.get(name or ""))
+        else replace(row, sensor=sensors.get(name or ""), sensor_name=name or "")
         for name, row in zip(names, recordings, strict=True)
     ]
 

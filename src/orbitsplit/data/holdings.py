@@ -47,6 +47,10 @@ def iterate_held_labels(
 ) -> Iterator[tuple[Integers, Integers]]:
     """Yield by block the sensor and the class of each label of each clip that a sensor ever holds."""
     for rows, holders in partition.iterate_blocks():
-        labels = dataset.train_labels[partition.clip_indices[rows]]
+        indices = partition.clip_indices[rows]
+        if partition.is_labelled is not None:
+            is_labelled = partition.is_labelled[indices]
+            holders, indices = holders[is_labelled], indices[is_labelled]
+        labels = dataset.train_labels[indices]
         clips, labels = labels.nonzero() if dataset.is_multilabel else (slice(None), labels)
         yield holders[clips], labels

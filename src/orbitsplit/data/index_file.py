@@ -26,11 +26,14 @@ def read_index(source: Path) -> list[Recording]:
         standard_columns=("seconds",),  # BirdCLEF's
     )
     return [
-        Recording(source.parent / name, name, species, sensor, segment_s, split)
-        for name, species, sensor, segment_s, split in zip(
+        Recording(
+            source.parent / name, name, species, sensor, segment_s, split, sensor_name=sensor_name
+        )
+        for name, species, sensor, sensor_name, segment_s, split in zip(
             [name.replace("\\", "/") for name in table["file"].tolist()],
             table["species"].tolist(),
             _number_sensors(table),
+            table["sensor"].tolist() if "sensor" in table else [""] * table.row_count,
             _read_segments(table),
             _read_splits(table),
             strict=True,

@@ -6,7 +6,7 @@ each pool of clips (`shares.py`), whole clip counts from those shares, and the c
 
 import itertools
 from bisect import bisect_right
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
 from functools import cached_property
 from pathlib import Path
@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 from orbitsplit.data.arrivals import Arrivals, SeasonSampler, read_arrivals
 from orbitsplit.data.datasets import Dataset
 from orbitsplit.data.shares import Integers, Shares, draw_shares
+from orbitsplit.data.unlabelled import NO_LABEL, draw_labelled_clips, replace_labels
 from orbitsplit.errors import InputError
 from orbitsplit.fleet.columns import get_index_column, read_node_table
 from orbitsplit.fleet.relays import Relays
@@ -34,13 +35,14 @@ class Partition:
     """Sensor `s` records `clip_indices[offsets[s]:offsets[s + 1]]` of the training set.
 
     With `times_us`, they arrive in that order, and it holds the latest `clip_counts[s]` at most.
-    Without, it holds them all from the start.
+    Without, it holds them all from the start. It records no clip that its job would never draw.
     """
 
     clip_indices: NDArray[np.int32]
     offsets: Integers
     clip_counts: Integers
     times_us: Integers | None = None
+    is_labelled: NDArray[np.bool_] | None = None  # by clip of the training set, unless all are
 
     @cached_property
     def first_times_us(self) -> Integers:
@@ -105,10 +107,24 @@ class Partition:
 
 
 def build_partition(
-    scenario: Scenario, dataset: Dataset, relays: Relays, sensors: Sensors
+    scenario: Scenario,
+    dataset: Dataset,
+    relays: Relays,
+    sensors: Sensors,
+    uses_unlabelled_clips: Callable[[Scenario], bool] = lambda _: False,
 ) -> Partition:
-    """Read `data.partition_path` and `data.arrivals_path`, or generate them from the world seed."""
+    """Read `data.partition_path` and `data.arrivals_path`, or generate them from the world seed.
+
+    `uses_unlabelled_clips` can load the user's code, so it is called only if there are such clips.
+    """
     settings, arrivals = scenario.data, None
+    is_labelled = draw_labelled_clips(
+        dataset.train_labels, settings.labelled_fraction, scenario.get_world_seed()
+    )
+    if is_labelled is not None and (settings.partition_path or settings.partition == "iid"):
+        # No result may then depend on a hidden label, not even through a season or a class's weight.
+        labels = replace_labels(dataset.train_labels, is_labelled, NO_LABEL)
+        dataset = replace(dataset, train_labels=labels)
     with scenario.runtime.use_reader_rules():
         if path := settings.arrivals_path:
             arrivals = read_arrivals(Path(path), sensors.count, len(dataset.train_labels))
@@ -118,9 +134,7 @@ def build_partition(
             partition = _create_partition(np.empty(0, np.int32), np.zeros(sensors.count, np.int64))
         else:
             partition = _generate_partition(scenario, dataset, relays, sensors)
-    if not settings.has_arrivals():
-        return partition
-    times_us = np.zeros(len(partition.clip_indices), np.int64)
+    times_us = np.zeros(len(partition.clip_indices) * settings.has_arrivals(), np.int64)
     if settings.seasons and len(times_us):
         sampler = SeasonSampler(scenario, dataset, relays.region_names)
         for rows, holders in partition.iterate_blocks():
@@ -128,11 +142,38 @@ def build_partition(
             times_us[rows] = sampler.draw_times_us(regions, partition.clip_indices[rows])
     if arrivals:
         partition, times_us = _add_arrivals(partition, times_us, arrivals)
+    if is_labelled is not None:
+        if not uses_unlabelled_clips(scenario):
+            is_kept = is_labelled[partition.clip_indices]
+            _require_labelled_clip(settings, is_labelled, is_kept)
+            times_us = times_us[is_kept] if len(times_us) else times_us
+            partition = _select_clips(partition, is_kept)
+        partition = replace(partition, is_labelled=is_labelled)
+    if not settings.has_arrivals():
+        return partition
     _require_clip_before_stop(scenario, int(times_us.min()))
     for rows, holders in partition.iterate_blocks():
         _sort_arrivals(holders, partition.clip_indices[rows], times_us[rows])
     clip_counts = partition.clip_counts.clip(max=settings.max_held_clips or len(times_us))
     return replace(partition, clip_counts=clip_counts, times_us=times_us)
+
+
+def _select_clips(partition: Partition, is_kept: NDArray[np.bool_]) -> Partition:
+    """`is_kept` has a flag for each item of `clip_indices`."""
+    offsets = np.flatnonzero(is_kept).searchsorted(partition.offsets)
+    return Partition(partition.clip_indices[is_kept], offsets, np.diff(offsets))
+
+
+def _require_labelled_clip(
+    settings: Data, is_labelled: NDArray[np.bool_], is_kept: NDArray[np.bool_]
+) -> None:
+    if not is_kept.any():
+        raise InputError(
+            f"no sensor holds a labelled clip: {is_labelled.sum():,} of {len(is_labelled):,} "
+            f"training clips have a label, with data.labelled_fraction = "
+            f"{settings.labelled_fraction:g}. Only an algorithm with uses_unlabelled_clips = True "
+            "trains on the others"
+        )
 
 
 def _require_clip_before_stop(scenario: Scenario, first_arrival_us: int) -> None:

@@ -1,4 +1,4 @@
-"""One labelled file or segment that is to be imported."""
+"""One file or segment that is to be imported."""
 
 from dataclasses import dataclass
 from pathlib import Path
@@ -30,6 +30,7 @@ class Recording:
     is_unannotated_time: bool = False
     species_depth: int | None = None  # of the directory in `name` that gave the species
     warning: str = ""
+    sensor_name: str = ""  # as the source spells it
 
     @property
     def is_labelled_by_directory(self) -> bool:

@@ -1,7 +1,8 @@
 """The skew of a generated partition: the weight with which each sensor draws from each pool.
 
 A pool is a set of interchangeable training clips: one class, or under `iid` all classes that the
-same relays may hold. A clip with several labels is in the pool of one of them.
+same relays may hold. A clip with several labels is in the pool of one of them, and an
+unlabelled clip in any.
 """
 
 from dataclasses import dataclass
@@ -10,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from orbitsplit.data.datasets import Dataset, count_class_clips
+from orbitsplit.data.unlabelled import find_labelled_clips
 from orbitsplit.errors import InputError
 from orbitsplit.fleet.relays import Relays
 from orbitsplit.fleet.sensors import Sensors
@@ -48,11 +50,7 @@ def draw_shares(
     settings = scenario.data
     class_weights = np.arange(1.0, dataset.class_count + 1) ** -settings.zipf_exponent
     names = [f"class {label} ({name!r})" for label, name in enumerate(dataset.class_names)]
-    clip_pools = dataset.train_labels
-    if dataset.is_multilabel:
-        label_counts = count_class_clips(dataset.train_labels, dataset.class_count)
-        is_allowed, _ = _find_region_classes(scenario, relays, label_counts)
-        clip_pools = _choose_clip_classes(dataset.train_labels, label_counts, is_allowed)
+    clip_pools = _assign_clip_classes(scenario, dataset, relays)
     class_sizes = count_class_clips(clip_pools, dataset.class_count)[: dataset.class_count]
     is_allowed, is_exclusive = _find_region_classes(scenario, relays, class_sizes)
     sensor_regions = relays.region_index[sensors.home_relay]
@@ -86,10 +84,33 @@ def draw_shares(
     return Shares(pools, weights, clip_pools, names)
 
 
+def _assign_clip_classes(scenario: Scenario, dataset: Dataset, relays: Relays) -> Integers:
+    """Return the class by which each clip is partitioned.
+
+    Unlabelled clips are divided in proportion to the others, so they change no class's share of
+    the labelled clips that a sensor draws.
+    """
+    is_labelled = find_labelled_clips(dataset.train_labels)
+    classes = dataset.train_labels[is_labelled]
+    if dataset.is_multilabel and classes.any():
+        label_counts = count_class_clips(classes, dataset.class_count)
+        is_allowed, _ = _find_region_classes(scenario, relays, label_counts)
+        classes = _choose_clip_classes(classes > 0, label_counts, is_allowed)
+    elif dataset.is_multilabel or not len(classes):
+        return np.arange(len(is_labelled)) % dataset.class_count
+    result, other_count = np.empty(len(is_labelled), np.int64), len(is_labelled) - len(classes)
+    result[is_labelled] = classes
+    if other_count:
+        result[~is_labelled] = np.sort(classes)[
+            np.arange(other_count) * len(classes) // other_count
+        ]
+    return result
+
+
 def _choose_clip_classes(flags: Flags, label_counts: Integers, is_allowed: Flags) -> Integers:
     """Return the class by which each clip is partitioned: its most exclusive, then its rarest.
 
-    Clips without a label are dealt to the classes in turn. A clip whose class would take another
+    Clips without a species are dealt to the classes in turn. A clip whose class would take another
     of its labels out of that label's regions gets the class count: a pool that no sensor holds.
     """
     order = np.lexsort((label_counts, is_allowed.sum(axis=0)))

@@ -23,7 +23,7 @@ def summarize_skew(
     """
     class_count = dataset.class_count
     relay_counts = count_relay_labels(dataset, partition, relays, sensors)
-    class_totals, label_count = relay_counts.sum(axis=0), relay_counts.sum()
+    class_totals, label_count = relay_counts.sum(axis=0), max(relay_counts.sum(), 1)
     summary: dict[str, Any] = {
         "held_clip_count": len(partition.clip_indices),
         "distinct_clip_count": len(partition.list_distinct_clips(None)),
@@ -33,6 +33,9 @@ def summarize_skew(
         "clips_by_class": class_totals.tolist(),
         "unheld_classes": [dataset.class_names[k] for k in np.flatnonzero(class_totals == 0)],
     }
+    if (is_labelled := partition.is_labelled) is not None:
+        summary["labelled_clip_count"] = int(is_labelled.sum())
+        summary["held_labelled_clip_count"] = int(is_labelled[partition.clip_indices].sum())
     sensor_blocks = (
         np.unique(holders * class_count + labels, return_counts=True)
         for holders, labels in iterate_held_labels(dataset, partition)

@@ -11,6 +11,7 @@ import numpy as np
 from orbitsplit.data.clip_settings import ClipOrigin
 from orbitsplit.data.datasets import Labels, Split, StoredSplit, check_scale, read_split
 from orbitsplit.data.split_samples import check_samples, sample_split
+from orbitsplit.data.unlabelled import draw_labelled_clips
 from orbitsplit.errors import InputError
 from orbitsplit.inference.loading import Classifier, find_data_settings, load_classifier
 from orbitsplit.learning.metrics import compute_evaluation
@@ -48,19 +49,22 @@ def evaluate_run(
     settings = Data(path=str(path)) if path else find_data_settings(run)
     stored, names, origin = read_run_split(run, classifier, settings, split, is_strict)
     images, labels, _ = stored
+    rows: Any = slice(None)
     try:
+        if split == "train":
+            rows = _select_labelled_clips(run, settings, labels)
         if is_strict or split != "test":
             _check_clips(classifier, split, stored, origin)
-        flags = _convert_labels(labels, names, classifier.class_names)
+        flags = _convert_labels(labels[rows], names, classifier.class_names)
     except InputError as error:
         source = settings.factory or settings.path or settings.synthetic
         raise InputError(f"{source}: {error}") from error
-    logits = classifier.compute_logits(images)
+    logits = classifier.compute_logits(images)[rows]
     evaluation = compute_evaluation(logits, flags, classifier.preprocessing.is_multilabel)
     return {
         "version": classifier.version,
         "split": split,
-        "clip_count": len(images),
+        "clip_count": len(flags),
         **{name: _replace_nan(value) for name, value in evaluation.get_summary_columns().items()},
         **({} if relay is None else _summarize_relay(run, relay, evaluation.recalls)),
         "class_names": classifier.class_names,
@@ -70,6 +74,16 @@ def evaluate_run(
             for name, values in evaluation.get_class_metrics().items()
         },
     }
+
+
+def _select_labelled_clips(run: Run, settings: Data, labels: Labels) -> Any:
+    """Return the training clips that have a label, which the job must not have hidden."""
+    seed = run.settings.get("world_seed", run.settings["seed"])
+    if (is_labelled := draw_labelled_clips(labels, settings.labelled_fraction, seed)) is None:
+        return slice(None)
+    if not is_labelled.any():
+        raise InputError("no training clip has a label")
+    return is_labelled
 
 
 def _summarize_relay(run: Run, relay: int, recalls: list[float]) -> dict[str, Any]:

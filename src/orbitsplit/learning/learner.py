@@ -15,6 +15,7 @@ from orbitsplit.data.clip_array import Images, list_batches
 from orbitsplit.data.datasets import Dataset, Split
 from orbitsplit.data.holdings import Holdings
 from orbitsplit.data.partition import Partition
+from orbitsplit.data.unlabelled import replace_labels
 from orbitsplit.errors import InputError, JobError
 from orbitsplit.fleet.relays import build_relays
 from orbitsplit.fleet.sensors import build_sensors
@@ -164,14 +165,29 @@ class Learner:
             scenario, model, tensors
         )
         self._has_channels_last_input = model.has_channels_last_input
+        if scenario.model.factory and (own := self.merger.algorithm) and own.reads_outputs:
+            from orbitsplit.learning.models.torch_outputs import keep_outputs
+
+            self._unbound_model = model = keep_outputs(model, training.batch_size)
+            self._model = self._bind_frozen_tensors(model)
         if model.has_constant_front:
             self.activation_cache = self._create_activation_cache(tensors)
         self.value_count = self.merger.layout.value_count
         # These are of the buffers between the halves. `sensor_costs` has the sizes on the links.
         self.front_byte_count = 4 * model.front.layout.value_count
         self.invitation_byte_count = self.front_byte_count
+        self._plugins = (
+            PluginSetup(scenario, self.setup, self.initial_version, self._list_trial_clips())
+            if training.has_plugins()
+            else None
+        )
+        self.view_tuple_length = self._plugins.view_count if self._plugins else None
+        self.view_count = self.view_tuple_length or 1  # of each clip in a step
+        if self.view_count > 1:
+            check_type_memory(scenario, dataset, self.view_count)
+            self.record_streams()
         self.activation_byte_count = create_activation_codec(self._exchange_bits).count_bytes(
-            training.batch_size * math.prod(model.activation_shape)
+            self.view_count * training.batch_size * math.prod(model.activation_shape)
         )
         self.max_update_byte_count = self.merger.payload_byte_count
         # The protocol's schedules use this size, so that no result depends on a codec's bound.
@@ -183,7 +199,6 @@ class Learner:
         self.link_label_byte_count = training.batch_size * LINK_LABEL_BYTE_COUNT
         has_codec = training.activation_bits != 32 or self._crossing_cuts
         self.fused_front = None if has_codec else fuse_chain(model.front, training)
-        self._plugins = PluginSetup(scenario, self.setup) if training.has_plugins() else None
         if self._plugins:
             self._apply_plugins(self._plugins)
         # With clipping, each message of a step also carries the norm of its sender's gradient.
@@ -204,15 +219,16 @@ class Learner:
         """Derive the links' sizes and the step times from `models`, which are by sensor type."""
         training, plugins, costs = scenario.training, self._plugins, []
         codec = create_activation_codec(training.activation_bits)
+        row_count = self.view_count * self.batch_size
         self._encodings = [
             plugins.describe_encoding(model) if plugins else None for model in models
         ]
         for index, (cut, model) in enumerate(zip(list_type_cuts(scenario), models, strict=True)):
-            byte_count = codec.count_bytes(self.batch_size * math.prod(model.activation_shape))
+            byte_count = codec.count_bytes(row_count * math.prod(model.activation_shape))
             if encoding := self._encodings[index]:
                 byte_count = encoding.byte_count
             layouts = [model.front.layout, *(plugins.list_sensor_layouts(model) if plugins else ())]
-            flop_count = self.batch_size * model.flop_counts[0].get_total()
+            flop_count = row_count * model.flop_counts[0].get_total()
             costs.append(
                 SensorCosts(
                     cut,
@@ -233,7 +249,16 @@ class Learner:
             counts = np.bincount(type_indices, minlength=len(models))
             clip_flops = float(np.average(back_flops, weights=counts))
             self.crossing_types = type_indices if self._crossing_cuts else None
-        self.relay_step_s = compute_relay_step_s(training, clip_flops)
+        self.relay_step_s = compute_relay_step_s(training, self.view_count * clip_flops)
+
+    def _list_trial_clips(self) -> Array:
+        """Return up to a batch of training clips, with unlabelled ones only if sensors draw those."""
+        count, is_labelled = self._scenario.training.batch_size, self.partition.is_labelled
+        if is_labelled is None:
+            return np.arange(min(count, len(self.dataset.train_labels)))
+        others = np.flatnonzero(~is_labelled)[: count * (self.setup.is_labelled is not None)]
+        labelled = np.flatnonzero(is_labelled)[: max(count - len(others), -(-count // 2))]
+        return np.concatenate([labelled, others])[:count]
 
     def _create_activation_cache(self, tensors: Tensors) -> ActivationCache:
         dataset, algorithm = self.dataset, self.merger.algorithm
@@ -249,8 +274,9 @@ class Learner:
         """Replace the sizes of the messages and the implementation that `plugins` change."""
         self.invitation_byte_count += 4 * sum(item.value_count for item in plugins.sensor_layouts)
         if plugins.sends_targets:
-            byte_count = 4 * self.batch_size * self.dataset.class_count
-            self.label_byte_count = self.link_label_byte_count = byte_count
+            self.label_byte_count = 4 * self.batch_size * self.setup.target_row_length
+        if "augment_batch" in plugins.methods:  # On a link, a clip's flag takes no further byte.
+            self.link_label_byte_count = 4 * self.batch_size * self.dataset.class_count
         if plugins.activation_byte_count is not None:
             self.activation_byte_count, self.fused_front = plugins.activation_byte_count, None
         if plugins.changes_steps:
@@ -357,11 +383,12 @@ class Learner:
 
     @functools.cached_property
     def train_clips(self) -> tuple[Images, Array]:
-        """The images, in the order that the front expects, and their labels."""
+        """The images, in the order that the front expects, and their labels, with 0 for none."""
         dataset, is_channels_last = self.dataset, self._has_channels_last_input
+        labels = replace_labels(dataset.train_labels, self.partition.is_labelled, 0)
         return (
             dataset.channels_last_train_images if is_channels_last else dataset.train_images,
-            encode_labels(dataset.train_labels, dataset.class_count),
+            encode_labels(labels, dataset.class_count),
         )
 
     @functools.cached_property
@@ -374,6 +401,7 @@ class Learner:
         clip_count *= training.steps_per_round
         if cache and (cached := cache.create_training_front(training.batch_size, clip_count)):
             model, images = dataclasses.replace(model, front=cached[0]), cached[1]
+        algorithm = self.merger.algorithm
         return TrainingSetup(
             training,
             strategy.get_logit_adjustment(),
@@ -390,6 +418,7 @@ class Learner:
             GaussianMechanism(self._scenario, self._model, self.merger)
             if self._scenario.privacy.clip_norm
             else None,
+            self.partition.is_labelled if algorithm and algorithm.uses_unlabelled_clips else None,
         )
 
     @property
@@ -426,6 +455,7 @@ class Learner:
             "front_byte_count": self.front_byte_count,
             "activation_byte_count": costs.activation_byte_count,
             "update_byte_count": self.max_update_byte_count,
+            **({"view_count": self.view_count} if self.view_count > 1 else {}),
             "front_flops_per_clip": self._front_flops,
             "back_flops_per_clip": self._back_flops,
             "sensor_step_s": costs.step_s,
@@ -496,7 +526,8 @@ class Learner:
         """Return a batch's labels, as a sensor sends them, with the classes in reverse order."""
         class_count = self.dataset.class_count
         if self._plugins and self._plugins.sends_targets:
-            return np.frombuffer(message, np.float32).reshape(-1, class_count)[:, ::-1].tobytes()
+            rows = np.frombuffer(message, np.float32).reshape(-1, self.setup.target_row_length)
+            return np.hstack([rows[:, class_count - 1 :: -1], rows[:, class_count:]]).tobytes()
         labels = decode_labels(np.frombuffer(message, self.setup.labels.dtype), class_count)
         flipped = class_count - 1 - labels if labels.ndim == 1 else labels[:, ::-1]
         return encode_labels(flipped, class_count).tobytes()
@@ -633,9 +664,9 @@ class Learner:
         """
         back = self.start_back(self.initial_version, 0)
         # With one clip, a plug-in's random choice among a batch's clips would change nothing.
-        clip_count = min(self.batch_size, len(self.dataset.train_labels)) if self._plugins else 1
+        clips = self._list_trial_clips()[: None if self._plugins else 1]
         fronts = {
-            index: self.create_front(back.invitation, np.arange(clip_count), 0, None, 1, index)
+            index: self.create_front(back.invitation, clips, 0, None, 1, index)
             for index in range(len(self._crossing_cuts) or 1)
         }
         try:

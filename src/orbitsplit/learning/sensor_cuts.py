@@ -78,7 +78,7 @@ def build_type_models(
     return TypeModels(settings, models[deepest_cut], [models[cut] for cut in cuts], crossing_cuts)
 
 
-def check_type_memory(scenario: Scenario, dataset: Dataset) -> None:
+def check_type_memory(scenario: Scenario, dataset: Dataset, view_count: int = 1) -> None:
     """Raise InputError if a type's training needs more than its `memory_bytes`."""
     training, types = scenario.training, scenario.sensors.list_types()
     for index, (item, cut) in enumerate(zip(types, list_type_cuts(scenario), strict=True)):
@@ -90,9 +90,9 @@ def check_type_memory(scenario: Scenario, dataset: Dataset) -> None:
                 dataset.train_images,
                 dataset.class_count,
                 scenario.seed,
-                training.batch_size,
+                view_count * training.batch_size,
             )
-        byte_count = estimate_memory_bytes(cost, training, dataset.input_shape)
+        byte_count = estimate_memory_bytes(cost, training, dataset.input_shape, view_count)
         if byte_count > item.memory_bytes:
             raise InputError(
                 f"sensors.types[{index}].memory_bytes = {item.memory_bytes}: cut "

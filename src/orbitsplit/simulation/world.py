@@ -17,6 +17,7 @@ from orbitsplit.fleet.relays import Relays, build_relays
 from orbitsplit.fleet.sensors import Sensors, build_sensors
 from orbitsplit.learning.learner import Learner, build_learner
 from orbitsplit.learning.models.check_cache import use_cache_directory
+from orbitsplit.learning.plugins.algorithm import uses_unlabelled_clips
 from orbitsplit.learning.plugins.datasets import load_job_dataset
 from orbitsplit.orbits.eclipse import build_orbital_sunlight
 from orbitsplit.protocol.aggregation.commit_rules import check_buffer_size
@@ -64,7 +65,7 @@ def build_world(
     scenario = scenario.resolve_slot(choose_slot_ms(plan))
     dataset = load_job_dataset(scenario, cache_directory)
     check_weights_origin(scenario, dataset)
-    partition = build_partition(scenario, dataset, relays, sensors)
+    partition = build_partition(scenario, dataset, relays, sensors, uses_unlabelled_clips)
     relay_counts = None
     if scenario.model.local and scenario.runtime.learning_format >= 6:
         relay_counts = count_relay_labels(dataset, partition, relays, sensors)

@@ -47,6 +47,8 @@ def hash_resolved_inputs(world: World) -> dict[str, str]:
         "sensors' clips": (partition.offsets, partition.clip_indices, partition.times_us),
         "contacts": (contacts[name] for name in contacts.dtype.names or ()),
     }
+    if partition.is_labelled is not None:
+        parts["labelled clips"] = (partition.is_labelled,)
     return {name: _hash_values(values) for name, values in parts.items()}
 
 
@@ -62,7 +64,7 @@ def find_input_difference(stored: Mapping[str, Any], current: Mapping[str, Any])
             return f"{key} was {stored[key]} and is now {current[key]}" if is_count else key
     if stored.get("sensor_battery_wh") != current.get("sensor_battery_wh"):
         return "sensor_battery_wh"
-    names = (name for name in digests if digests[name] != current[DIGESTS_KEY][name])
+    names = (name for name in digests if digests[name] != current[DIGESTS_KEY].get(name))
     return next((f"the {name}" for name in names), "")
 
 

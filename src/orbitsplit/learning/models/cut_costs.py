@@ -21,11 +21,15 @@ class CutCost(NamedTuple):
     largest_value_count: int = 0  # of a submodule's output for one clip
 
 
-def estimate_memory_bytes(cost: CutCost, training: Training, input_shape: tuple[int, ...]) -> int:
+def estimate_memory_bytes(
+    cost: CutCost, training: Training, input_shape: tuple[int, ...], view_count: int = 1
+) -> int:
     """Return what a sensor's training needs: the weights, their gradient and moments, and one batch."""
     moment_count = bool(training.momentum) if training.optimizer == "sgd" else 2
     copy_count = 1 + moment_count + bool(training.proximal_coefficient)  # with the gradient
-    batch_count = training.batch_size * (math.prod(input_shape) + cost.largest_value_count)
+    batch_count = (
+        view_count * training.batch_size * (math.prod(input_shape) + cost.largest_value_count)
+    )
     value_count = cost.value_count + copy_count * cost.trained_value_count + batch_count
     return 4 * value_count + cost.saved_byte_count
 

@@ -277,6 +277,13 @@ class Chain:
             chain._frozen_stage_count = self._frozen_stage_count + 1
         return chain
 
+    def replace_last_stage(self, stage: Stage) -> "Chain":
+        """Return a chain that ends with `stage`, which has the same tensors."""
+        chain = copy.copy(self)
+        chain.stages = [*self.stages[:-1], stage]
+        chain.is_output_read_by_backward = _is_output_read(chain.stages)
+        return chain
+
     def bind_crossing(self, crossing: Crossing) -> "Chain":
         """Return one session's copy of a chain of `SplitModel.crossing_fronts`."""
         chain = copy.copy(self)

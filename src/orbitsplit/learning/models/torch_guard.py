@@ -47,6 +47,10 @@ class _Comparison(NamedTuple):
     carried_changes: Changes  # that the other pass started from
     tolerance: float
 
+    @property
+    def outputs(self) -> Any:
+        return self.initial_context.outputs
+
 
 @contextlib.contextmanager
 def _watch_pass() -> Iterator[None]:
@@ -157,6 +161,8 @@ class GuardedStage(TorchStage):
     ) -> FloatArray | None:
         if not isinstance(context, _Comparison):
             return super().backward(context, gradient, gradients, needs_input_gradient)
+        if context.outputs and context.carried_context.outputs:
+            context.carried_context.outputs.gradients = context.outputs.gradients
         initial = dict(gradients.items())
         carried = {name: value.copy() for name, value in initial.items()}
         backward = super().backward

@@ -194,14 +194,14 @@ class ModuleCut:
             return reached.with_traceback(None)
         raise CrossingError("forward returned without a call of the submodule at model.cut")
 
-    def run_back(self, activations: torch.Tensor) -> Any:
+    def run_back(self, activations: torch.Tensor, returns_all_outputs: bool) -> Any:
         if self._attributes is not None:
             self._check_relay_draws(self._attributes, len(activations))
         with self._omit_front(len(activations), activations) as placeholder:
-            output = get_logits(self._model(placeholder))
-        if isinstance(output, Placeholder):
-            raise CrossingError(f"{output.origin} crosses model.cut")
-        return output
+            output = self._model(placeholder)
+        if isinstance(logits := get_logits(output), Placeholder):
+            raise CrossingError(f"{logits.origin} crosses model.cut")
+        return output if returns_all_outputs else logits
 
     @contextlib.contextmanager
     def _omit_front(
@@ -251,12 +251,16 @@ class _Part(nn.Module):
 class Half(_Part):
     """A function of one tensor, with the submodules and tensors of a half under their own names."""
 
+    returns_all_outputs = False  # instead of the logits
+
     def __init__(self, cut: ModuleCut, is_front: bool) -> None:
         super().__init__()
         self._cut, self.is_front = cut, is_front
 
     def forward(self, values: torch.Tensor) -> Any:
-        return self._cut.run_front(values) if self.is_front else self._cut.run_back(values)
+        if self.is_front:
+            return self._cut.run_front(values)
+        return self._cut.run_back(values, self.returns_all_outputs)
 
 
 class _TableView(MutableMapping[str, Any]):

@@ -12,6 +12,7 @@ from torch.jit import ScriptModule
 from orbitsplit.errors import JobError, format_user_error
 from orbitsplit.learning import kernels
 from orbitsplit.learning.layout import FloatArray, Tensors
+from orbitsplit.learning.models.model_outputs import ModelOutputs
 from orbitsplit.learning.models.stages import Batch, concatenate_batch
 from orbitsplit.learning.models.torch_bindings import list_bindings
 from orbitsplit.learning.models.torch_calls import describe_module, get_logits
@@ -41,6 +42,7 @@ class _Context(NamedTuple):
     saved_tensors: SavedTensors
     leaf: torch.Tensor
     root: torch.Tensor | None  # from `create_root`, unless the output has no gradient
+    outputs: ModelOutputs | None  # if the stage keeps them, and they are more than one tensor
 
 
 class TorchStage:
@@ -54,6 +56,7 @@ class TorchStage:
 
     name = "torch"
     pass_count = 0  # of all stages of this process
+    keeps_outputs = False  # of a training pass, beside the logits
 
     def __init__(
         self,
@@ -96,11 +99,14 @@ class TorchStage:
         leaf = convert_to_torch(inputs, self.input_shape)
         leaf.requires_grad = self.needs_input_gradient
         with torch.enable_grad():
-            output = self._run_pass(leaf, seed, saved_tensors := SavedTensors())
+            result = self._run_pass(leaf, seed, saved_tensors := SavedTensors())
+            output = self._check_output(result, len(leaf))
+            is_kept = self.keeps_outputs and not isinstance(result, torch.Tensor)
+            outputs = ModelOutputs(result) if is_kept else None
             root = create_root(output) if output.requires_grad else None
         self._store_tensors(tensors, values)
         attributes = [dict(vars(each)) for each in self._inner_modules]
-        context = _Context(tensors, attributes, seed, saved_tensors, leaf, root)
+        context = _Context(tensors, attributes, seed, saved_tensors, leaf, root, outputs)
         return convert_to_numpy(output), context
 
     def backward(
@@ -136,7 +142,8 @@ class TorchStage:
             views = self._bind_tensors(copies)
             with torch.no_grad():
                 values = convert_to_torch(inputs, self.input_shape)
-                output = convert_to_numpy(self._run_pass(values, 0, SavedTensors()))
+                result = self._run_pass(values, 0, SavedTensors())
+                output = convert_to_numpy(self._check_output(result, len(values)))
         finally:
             self.model.train()
         self._store_tensors(copies, views)
@@ -152,12 +159,22 @@ class TorchStage:
         """Return the layers' output, on whatever tensors the modules have."""
         return self._check_output(self._call_layers(values), len(values))
 
+    def has_other_outputs(self, values: torch.Tensor) -> bool:
+        """Return whether the layers return more than one tensor for `values`."""
+        return not isinstance(self._call_layers(values), torch.Tensor)
+
     def _propagate_gradient(self, context: _Context, gradient: Batch) -> None:
+        pairs = []
         if context.root is not None:
             output_gradient = convert_to_torch(gradient, self._output_shape)
+            pairs.append((context.root, self.copy_batch(output_gradient)))
+        if context.outputs:
+            with torch.enable_grad():
+                pairs += [(create_root(a), b) for a, b in context.outputs.iterate_gradients()]
+        if pairs:
             context.saved_tensors.start_backward()
             try:
-                propagate_gradient((context.root, self.copy_batch(output_gradient)))
+                propagate_gradient(*pairs)
             except (Exception, SystemExit) as error:
                 raise JobError(
                     f"the model's backward pass failed: {format_user_error(error)}"
@@ -171,7 +188,7 @@ class TorchStage:
             binding.check_requires_grad()
             binding.store_tensor(tensors, view)
 
-    def _run_pass(self, inputs: torch.Tensor, seed: int, saved: SavedTensors) -> torch.Tensor:
+    def _run_pass(self, inputs: torch.Tensor, seed: int, saved: SavedTensors) -> Any:
         TorchStage.pass_count += 1
         if self.seeds_forward:
             seed_generators(seed)
@@ -181,7 +198,7 @@ class TorchStage:
                 self.enclose_training_pass if torch.is_grad_enabled() else contextlib.nullcontext
             )
             with enclose_pass(len(inputs)):
-                return self.call_layers(self.copy_batch(inputs))
+                return self._call_layers(self.copy_batch(inputs))
 
     def _call_layers(self, values: Any) -> Any:
         for layer in self.layers:

@@ -6,14 +6,14 @@ state* stays on the relay's disk. So replication, audits and checkpoints cover a
 
 import contextlib
 import math
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
 from orbitsplit.errors import InputError
-from orbitsplit.learning.layout import Layout, Tensors
+from orbitsplit.learning.layout import Array, Layout, Tensors
 from orbitsplit.learning.plugins.instances import (
     PluginError,
     PluginInstance,
@@ -26,7 +26,10 @@ from orbitsplit.learning.plugins.instances import (
 from orbitsplit.learning.strategies import RoundSummary
 from orbitsplit.records.layout import BROADCAST_PREFIX
 from orbitsplit.scenario import Scenario
-from orbitsplit.user_code.factories import Factory
+from orbitsplit.user_code.factories import Factory, check_optional_arguments
+
+if TYPE_CHECKING:
+    import torch
 
 EXTRAS_PREFIX = "extras/"  # of their names in a payload
 METHOD_NAMES = (
@@ -39,6 +42,16 @@ _REQUIRED_METHODS = {
     "update_broadcast": "create_broadcast",
     "update_relay_state": "create_relay_state",
 }
+
+
+class StepValues:
+    """The part of a context that changes with each batch. A witness's copy has the same one."""
+
+    is_labelled: Array | None = None
+    create_outputs: Callable[[], Any] | None = None
+
+    def __deepcopy__(self, memo: object) -> "StepValues":
+        return self
 
 
 @dataclass(frozen=True)
@@ -54,10 +67,32 @@ class RoundContext:
     relay_state: Tensors
     # By name in `base_parameters`: the optimiser steps of that tensor. The default is `step_count`.
     step_counts: dict[str, float] = field(default_factory=dict)
+    step_values: StepValues = field(default_factory=StepValues, repr=False, compare=False)
 
     def __post_init__(self) -> None:
         if not self.step_counts:
             self.step_counts.update(dict.fromkeys(self.base_parameters, self.step_count))
+
+    @property
+    def is_labelled(self) -> "torch.Tensor":
+        """A Boolean for each row of the current batch's targets."""
+        if (flags := self.step_values.is_labelled) is None:
+            raise AttributeError(
+                "context.is_labelled exists only in augment_batch and compute_loss"
+            )
+        import torch
+
+        return torch.tensor(flags)
+
+    @property
+    def outputs(self) -> Any:
+        """What the model's `forward` returned for the current batch, or with views for each."""
+        if (create_outputs := self.step_values.create_outputs) is None:
+            raise AttributeError(
+                "context.outputs exists only in compute_loss, and only if the algorithm's own "
+                "files read it as an attribute"
+            )
+        return create_outputs()
 
 
 class Algorithm:
@@ -67,6 +102,11 @@ class Algorithm:
         self._max_byte_count = get_size_limit(sum(value.size for value in parameters.values()))
         self._instance = PluginInstance(factory, scenario.seed)
         self.methods = self._instance.list_methods(METHOD_NAMES)
+        self.uses_unlabelled_clips = _read_unlabelled_flag(self._instance, factory)
+        # The relay must know before its forward pass whether to keep more than the logits.
+        self.reads_outputs = (
+            "compute_loss" in self.methods and "outputs" in factory.modules.sources.list_names()
+        )
         self._check_methods(scenario.training.scheme)
         self.initial_broadcast = self._create_tensors("create_broadcast", copy_tensors(parameters))
         relay_state = self._create_tensors("create_relay_state", copy_tensors(parameters))
@@ -123,7 +163,7 @@ class Algorithm:
 
     def _check_methods(self, scheme: str) -> None:
         description = self.factory.description
-        if not self.methods:
+        if not (self.methods or self.uses_unlabelled_clips):
             raise InputError(f"{description} has none of the methods {', '.join(METHOD_NAMES)}")
         for name, required_name in _REQUIRED_METHODS.items():
             if name in self.methods and required_name not in self.methods:
@@ -188,6 +228,39 @@ def load_algorithm(
         return None
     parameters = {name: tensors[name] for name in sorted(tensors) if name not in untrained_names}
     return Algorithm(factory, scenario, parameters)
+
+
+def uses_unlabelled_clips(scenario: Scenario) -> bool:
+    """Return whether the job's sensors draw them. The partition is the same in all its phases."""
+    with check_optional_arguments(scenario.runtime.strict_inputs):
+        factories = [find_plugin(phase, "training.algorithm_") for phase in scenario.list_phases()]
+        flags = {
+            factory is not None
+            and _read_unlabelled_flag(PluginInstance(factory, scenario.seed), factory)
+            for factory in factories
+        }
+    if len(flags) > 1:
+        raise InputError(
+            "training.algorithm_factory: a fork must keep uses_unlabelled_clips, because that "
+            "decides which sensors train; start the source with an algorithm that has the same "
+            "value, or start the new job from model.initial_weights_path"
+        )
+    return flags.pop()
+
+
+def _read_unlabelled_flag(instance: PluginInstance, factory: Factory) -> bool:
+    if instance.get_attribute("uses_unlabeled_clips", None) is not None:
+        raise InputError(
+            f"{factory.description}: nothing reads uses_unlabeled_clips; rename it to "
+            "uses_unlabelled_clips"
+        )
+    flag = instance.get_attribute("uses_unlabelled_clips", False)
+    if not isinstance(flag, bool | np.bool_):
+        raise InputError(
+            f"{factory.description}: uses_unlabelled_clips is a {type(flag).__name__}, expected "
+            "True or False"
+        )
+    return bool(flag)
 
 
 def describe_shapes(algorithm: Algorithm | None) -> list[dict[str, tuple[int, ...]]]:

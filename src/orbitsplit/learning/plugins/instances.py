@@ -180,6 +180,11 @@ class PluginInstance:
 
         self._start_session(call_witness)
 
+    def get_attribute(self, name: str, default: object) -> object:
+        if self._object is None:
+            self._start_session()
+        return getattr(self._object, name, default)
+
     def list_parameter_names(self, method_name: str) -> list[str]:
         if self._object is None:
             self._start_session()

@@ -54,8 +54,12 @@ def get_earlier_round_count() -> int:
 def copy_argument(value: Any) -> object:
     if type(value) is np.ndarray:
         return value.copy("K")
+    if type(value) is tuple:
+        return tuple(map(copy_argument, value))
     return value.clone() if hasattr(value, "clone") else copy.deepcopy(value)
 
 
 def _describe_argument(value: object) -> object:
-    return value if isinstance(value, str | tuple) else getattr(value, "shape", None)
+    if isinstance(value, tuple):
+        return tuple(getattr(item, "shape", item) for item in value)
+    return value if isinstance(value, str) else getattr(value, "shape", None)

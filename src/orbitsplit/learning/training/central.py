@@ -11,7 +11,6 @@ from orbitsplit.learning.layout import Array, Tensors
 from orbitsplit.learning.learner import Learner
 from orbitsplit.learning.remainders import add_remainders, get_exact_value, restore_precision
 from orbitsplit.learning.strategies import RoundSummary, build_strategy
-from orbitsplit.learning.training.losses import expand_labels
 from orbitsplit.learning.training.node_algorithm import differentiate_targets, start_algorithm
 from orbitsplit.learning.training.sampler import BatchSampler
 from orbitsplit.learning.training.schedules import compute_learning_rate
@@ -40,7 +39,7 @@ def iterate_central_versions(
     `record_loss` gets each version's mean training loss before that version is yielded.
     A version trains on the clips that are held at its item of `start_times_us`, or else on all.
     """
-    setup, partition = learner.setup, learner.partition
+    setup, partition, view_count = learner.setup, learner.partition, learner.view_tuple_length
     settings, chains = setup.settings, (setup.model.front, setup.model.back)
     sampler_seed, front_seed, back_seed = (
         np.random.default_rng([seed % 2**64, *b"central"]).integers(2**63, size=3).tolist()
@@ -80,11 +79,13 @@ def iterate_central_versions(
                     indices = sampler.draw_batch(batch_size)
                     images, labels = setup.images[indices], setup.labels[indices]
                     if node:
-                        targets = expand_labels(labels, setup.class_count)
-                        [(images, targets)] = node.augment_batches([(images, targets)])
+                        rows = setup.gather_target_rows(indices)
+                        [(images, rows)] = node.augment_batches([(images, rows)], view_count)
                     logits = back.forward(front.forward(images))
                     gradient, loss = (
-                        differentiate_targets(setup, node, logits, targets, batch_size)
+                        differentiate_targets(
+                            setup, node, back, logits, rows, batch_size, view_count
+                        )
                         if node
                         else setup.differentiate_labels(logits, labels, batch_size)
                     )

@@ -38,6 +38,9 @@ class StagedPasses:
     ) -> tuple[FloatArray, Any]:
         return self._chain.backward(self._contexts, gradient, needs_input_gradient, divisor, unused)
 
+    def get_outputs(self) -> Any:
+        return getattr(self._contexts[-1], "outputs", None)
+
 
 class EarlyStatistics(NamedTuple):
     """The buffers that a half reports as they were after its first `step_count` steps."""
@@ -94,6 +97,10 @@ class ModelHalf:
             self._early_values = [(part, self.weights[part].copy()) for part in parts]
         self.step_count += 1
         return self._passes.forward(inputs, output_buffer)
+
+    def get_outputs(self) -> Any:
+        """Return the `ModelOutputs` of the last `forward`, or None if it has only the logits."""
+        return self._passes.get_outputs() if isinstance(self._passes, StagedPasses) else None
 
     def finish_round(self) -> FloatArray:
         """Restore the early statistics after the last step, and return `weights`."""

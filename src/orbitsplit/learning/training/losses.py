@@ -56,6 +56,8 @@ def compute_target_offsets(
     targets: FloatArray, has_several_labels: bool, strength: float, smoothing: float
 ) -> FloatArray:
     """Like `compute_logit_offsets`, for N x classes of `targets` from 0 to 1."""
+    if not len(targets):
+        return np.zeros(targets.shape[1], np.float32)
     counts = np.clip(targets.sum(axis=0, dtype=np.float64), 0, len(targets))
     return _compute_offsets(counts, len(targets), has_several_labels, strength, smoothing)
 

@@ -2,25 +2,26 @@
 
 import copy
 import functools
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
 import numpy as np
 
-from orbitsplit.learning.layout import FloatArray, Layout, Tensors
+from orbitsplit.learning.layout import Array, FloatArray, Layout, Tensors
 from orbitsplit.learning.models.stages import Chain
 from orbitsplit.learning.plugins.algorithm import Algorithm, RoundContext, copy_tensors
 from orbitsplit.learning.plugins.instances import PluginInstance, convert_tensor, convert_tensors
+from orbitsplit.learning.plugins.loss_batch import LossBatch
+from orbitsplit.learning.training.halves import ModelHalf
 from orbitsplit.learning.training.losses import (
     compute_target_gradient,
     compute_target_offsets,
-    expand_labels,
     is_multilabel,
 )
 from orbitsplit.learning.training.sessions import TrainingSetup
 
-_Batch = tuple[FloatArray, FloatArray]  # images and targets
+_Batch = tuple[FloatArray, FloatArray]  # images, and the rows of `gather_target_rows`
 
 
 class _SharedFlag:
@@ -65,45 +66,57 @@ class NodeAlgorithm:
         role: str,
     ) -> None:
         self._setup, self.methods, self._context = setup, algorithm.methods, context
+        self._reads_outputs = algorithm.reads_outputs
         self._instance = PluginInstance(algorithm.factory, seed, role=role)
 
-    def augment_batches(self, batches: list[_Batch]) -> list[_Batch]:
-        """Return each batch's new images, in the front's memory order, and its new targets."""
+    def count_views(self, indices: Array) -> int | None:
+        """Return the length of the tuple that `augment_batch` makes of these clips, if it makes one."""
+        from orbitsplit.learning.plugins.batches import count_views
+
+        batch = self._setup.images[indices], self._setup.gather_target_rows(indices)
+        return count_views(self._instance, *self._start_batch(batch), self._context)
+
+    def augment_batches(self, batches: list[_Batch], view_count: int | None) -> list[_Batch]:
+        """Return each batch's new images, view after view and in the front's memory order, and targets."""
         if "augment_batch" not in self.methods:
             return batches
         from orbitsplit.learning.plugins.batches import augment_batches
 
-        clips = [(self._view_clips(images), targets) for images, targets in batches]
+        # Lazily, because each call has its own `context.is_labelled`.
+        arguments: Iterator[_Batch] = map(self._start_batch, batches)
+        results = augment_batches(self._instance, arguments, self._context, view_count)
         axes = (0, 2, 3, 1) if self._setup.model.has_channels_last_input else (0, 1, 2, 3)
+        for (_, rows), (_, targets) in zip(batches, results, strict=True):
+            rows[:, : targets.shape[1]] = targets
         return [
-            (np.ascontiguousarray(images.transpose(axes)), targets)
-            for images, targets in augment_batches(self._instance, clips, self._context)
+            (np.ascontiguousarray(images.transpose(axes)), rows)
+            for (_, rows), (images, _) in zip(batches, results, strict=True)
         ]
 
-    def prepare_relay_witness(self) -> None:
+    def _start_batch(self, batch: _Batch) -> tuple[FloatArray, FloatArray]:
+        """Return the clips and the targets of `augment_batch`, and put their flags in the context."""
+        images, rows = batch
+        targets, self._context.step_values.is_labelled = self._setup.split_target_rows(rows)
+        is_channels_last = self._setup.model.has_channels_last_input
+        return images.transpose(0, 3, 1, 2) if is_channels_last else images, targets
+
+    def prepare_relay_witness(self, indices: Array) -> None:
         """Let it augment a batch first, because the sensors' witnesses may be in another process."""
         if "augment_batch" not in self.methods:
             return
         from orbitsplit.learning.plugins.batches import convert_batch
 
-        setup = self._setup
-        indices = np.arange(setup.settings.batch_size) % len(setup.images)
-        targets = expand_labels(setup.labels[indices], setup.class_count)
-        batch = convert_batch(self._view_clips(setup.images[indices]), targets)
+        images, rows = self._setup.images[indices], self._setup.gather_target_rows(indices)
+        batch = convert_batch(*self._start_batch((images, rows)))
         self._sensor_context = copy.deepcopy(self._context)  # kept, so that no other gets its id
         self._instance.prepare_witness("augment_batch", *batch, self._sensor_context)
 
-    def _view_clips(self, images: FloatArray) -> FloatArray:
-        return images.transpose(0, 3, 1, 2) if self._setup.model.has_channels_last_input else images
-
-    def differentiate_loss(
-        self, logits: FloatArray, targets: FloatArray
-    ) -> tuple[FloatArray, float]:
+    def differentiate_loss(self, batch: LossBatch) -> tuple[FloatArray, float]:
         from orbitsplit.learning.plugins.batches import differentiate_loss
 
-        if self.observer:
-            self.observer.differentiate_loss(logits.copy(), targets.copy())
-        return differentiate_loss(self._instance, logits, targets, self._context)
+        if self.observer:  # It comes first, because each call sets the gradients of the outputs.
+            self.observer.differentiate_loss(batch)
+        return differentiate_loss(self._instance, batch, self._context, self._reads_outputs)
 
     def correct_gradient(self, chain: Chain, gradient: FloatArray, parameters: FloatArray) -> None:
         """Replace `gradient` of the `parameters` of `chain`, tensor by tensor."""
@@ -141,18 +154,36 @@ class NodeAlgorithm:
 def differentiate_targets(
     setup: TrainingSetup,
     node: NodeAlgorithm | None,
+    back: ModelHalf,
     logits: FloatArray,
-    targets: FloatArray,
+    rows: FloatArray,
     batch_size: int,
+    view_count: int | None,
 ) -> tuple[FloatArray, float]:
-    """Like `losses.compute_target_gradient`, with the logit adjustment and any loss of `node`."""
-    logits = logits + compute_target_offsets(
-        targets, is_multilabel(setup.labels), setup.logit_adjustment, setup.logit_smoothing
+    """Like `losses.compute_target_gradient`, with the logit adjustment and any loss of `node`.
+
+    `logits` are those of the last pass of `back`, and `rows` are as from `gather_target_rows`.
+    """
+    (targets, is_labelled), has_flags = setup.split_target_rows(rows), is_multilabel(setup.labels)
+    offsets = compute_target_offsets(
+        targets[is_labelled], has_flags, setup.logit_adjustment, setup.logit_smoothing
     )
-    if node is None or "compute_loss" not in node.methods:
-        return compute_target_gradient(logits, targets, is_multilabel(setup.labels), batch_size)
-    gradient, loss = node.differentiate_loss(logits, targets)
-    return gradient * np.float32(len(targets) // batch_size), loss * len(targets)
+    batch = LossBatch(
+        logits, offsets, targets, is_labelled, batch_size, view_count, back.get_outputs()
+    )
+    if node and "compute_loss" in node.methods:
+        gradient, loss = node.differentiate_loss(batch)
+        return gradient * np.float32(len(targets) // batch_size), loss * len(targets)
+    # The loss is the mean over the views. A softmax's zero row has none, but a sigmoid's would.
+    is_used = batch.repeat_rows(is_labelled | (not has_flags))
+    gradient, count = np.zeros_like(logits), view_count or 1
+    gradient[is_used], loss = compute_target_gradient(
+        logits[is_used] + offsets,
+        batch.repeat_rows(targets)[is_used],
+        has_flags,
+        batch_size * count,
+    )
+    return gradient, loss / count
 
 
 def start_algorithm(

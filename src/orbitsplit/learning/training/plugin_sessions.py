@@ -10,13 +10,14 @@ from typing import NamedTuple
 
 import numpy as np
 
+from orbitsplit.errors import InputError
 from orbitsplit.learning.codecs import ActivationCodec
 from orbitsplit.learning.layout import Array, Buffer, FloatArray, Layout, Tensors, view_file_tensors
 from orbitsplit.learning.merge.merger import Update
 from orbitsplit.learning.models.stages import SplitModel
 from orbitsplit.learning.plugins.algorithm import EXTRAS_PREFIX, add_prefix
 from orbitsplit.learning.plugins.codecs import PluginActivationCodec, count_encoded_bytes
-from orbitsplit.learning.plugins.instances import find_plugin
+from orbitsplit.learning.plugins.instances import PluginError, find_plugin
 from orbitsplit.learning.training.halves import ModelHalf
 from orbitsplit.learning.training.losses import expand_labels
 from orbitsplit.learning.training.node_algorithm import (
@@ -30,7 +31,6 @@ from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.sections.learning import Training
 
 _BACK_METHODS = {"compute_loss", "correct_gradient"}
-_STEP_METHODS = {"augment_batch", *_BACK_METHODS}
 _RESULT_METHODS = {"correct_change", "compute_extras", "update_relay_state"}
 
 
@@ -45,21 +45,45 @@ class Encoding(NamedTuple):
 class PluginSetup:
     """What the plug-ins' sessions of a job share."""
 
-    def __init__(self, scenario: Scenario, setup: TrainingSetup) -> None:
+    def __init__(
+        self, scenario: Scenario, setup: TrainingSetup, version_file: Buffer, trial_clips: Array
+    ) -> None:
+        """`version_file` is version 0. Calls before the job get the training clips `trial_clips`."""
         model, settings = setup.model, setup.settings
         self.algorithm = algorithm = setup.merger.algorithm
         self.methods = algorithm.methods if algorithm else frozenset()
         self._codec_factory = find_plugin(scenario, "training.activation_codec_")
-        self._batch_size = settings.batch_size
+        self.sensor_layouts = self.list_sensor_layouts(model)
+        self.trial_batch = np.resize(trial_clips, settings.batch_size)
+        # No size or time may depend on a value, so every batch has as many views as the first.
+        self.view_count = self._count_views(setup, version_file)
+        self._batch_size = settings.batch_size * (self.view_count or 1)
         # With crossings, the halves exchange float32 values, which have already passed the codec.
         self._encoding = None if model.crossing_fronts else self.describe_encoding(model)
         self.activation_byte_count = self._encoding.byte_count if self._encoding else None
-        self.sensor_layouts = self.list_sensor_layouts(model)
         counts = (layout.value_count for layout in (model.front.layout, *self.sensor_layouts))
         ends = itertools.accumulate(counts, initial=0)
         self.invitation_slices = list(itertools.starmap(slice, itertools.pairwise(ends)))
-        self.changes_steps = not self.methods.isdisjoint(_STEP_METHODS)
-        self.sends_targets = "augment_batch" in self.methods
+        self.sends_targets = "augment_batch" in self.methods or setup.is_labelled is not None
+        self.changes_steps = self.sends_targets or not self.methods.isdisjoint(_BACK_METHODS)
+
+    def _count_views(self, setup: TrainingSetup, version_file: Buffer) -> int | None:
+        """Return the length of the tuple of views, or None if a batch stays one tensor."""
+        if self.algorithm is None or "augment_batch" not in self.methods:
+            return None
+        tensors = view_file_tensors(version_file) | setup.local_tensors.initial_tensors
+        layouts = [setup.model.front.parameter_layout, *self.sensor_layouts]
+        sources = tensors, self.algorithm.initial_broadcast, self.algorithm.read_relay_state(b"")
+        dictionaries = [
+            {name: source[name] for name in layout.shapes}
+            for layout, source in zip(layouts, sources, strict=True)
+        ]
+        node = start_algorithm(setup, 0, _get_position(None, 1), dictionaries)
+        assert node
+        try:
+            return node.count_views(self.trial_batch)
+        except PluginError as error:
+            raise InputError(str(error)) from error
 
     def list_sensor_layouts(self, model: SplitModel) -> list[Layout]:
         """Return the parts of the algorithm's state that a sensor with the cut of `model` needs."""
@@ -126,16 +150,17 @@ class PluginFrontSession(FrontSession):
         self._algorithm = start_algorithm(setup, seed, position, dictionaries, role="sensor")
         if self._algorithm and "correct_gradient" in plugins.methods:
             self._half.correct_gradient = self._algorithm.correct_gradient
-            if plugins.sends_targets:  # The two methods must be called in the order of the steps.
+            if "augment_batch" in plugins.methods:  # The two must be called in the steps' order.
                 self._max_queued_count = 1
 
     def _draw_batches(self, count: int) -> list[tuple[FloatArray, Array]]:
-        batches = super()._draw_batches(count)
-        return self._algorithm.augment_batches(batches) if self._algorithm else batches
+        batches, node = super()._draw_batches(count), self._algorithm
+        return node.augment_batches(batches, self._plugins.view_count) if node else batches
 
-    def _convert_labels(self, labels: Array) -> Array:
-        is_expanded = self._plugins.sends_targets
-        return expand_labels(labels, self._setup.class_count) if is_expanded else labels
+    def _gather_labels(self, indices: Array) -> Array:
+        if self._plugins.sends_targets:
+            return self._setup.gather_target_rows(indices)
+        return super()._gather_labels(indices)
 
 
 class PluginBackSession(BackSession):
@@ -174,7 +199,7 @@ class PluginBackSession(BackSession):
             self._setup, seed, position, self._dictionaries, back_step_count, role
         )
         assert node
-        node.prepare_relay_witness()
+        node.prepare_relay_witness(self._plugins.trial_batch)
         return node
 
     def _create_half(self, sensor: int | None, seed: int) -> ModelHalf:
@@ -194,13 +219,15 @@ class PluginBackSession(BackSession):
         self, half: ModelHalf, logits: FloatArray, labels: bytes
     ) -> tuple[FloatArray, float]:
         setup, plugins, node = self._setup, self._plugins, self._nodes[half]
-        if plugins.methods.isdisjoint(("augment_batch", "compute_loss")):
+        if not (plugins.sends_targets or "compute_loss" in plugins.methods):
             return super()._compute_logit_gradient(half, logits, labels)
         if plugins.sends_targets:
-            targets = np.frombuffer(labels, np.float32).reshape(logits.shape)
+            rows = np.frombuffer(labels, np.float32).reshape(-1, setup.target_row_length)
         else:
-            targets = expand_labels(np.frombuffer(labels, setup.labels.dtype), setup.class_count)
-        return differentiate_targets(setup, node, logits, targets, setup.settings.batch_size)
+            rows = expand_labels(np.frombuffer(labels, setup.labels.dtype), setup.class_count)
+        return differentiate_targets(
+            setup, node, half, logits, rows, setup.settings.batch_size, plugins.view_count
+        )
 
     def _encode_changes(self, changes: Tensors) -> Update:
         algorithm, node, merger = self._plugins.algorithm, self._algorithm, self._setup.merger

@@ -39,7 +39,11 @@ from orbitsplit.learning.models.stages import Chain, Crossing, SplitModel
 from orbitsplit.learning.remainders import add_remainders, get_exact_value
 from orbitsplit.learning.training import fused
 from orbitsplit.learning.training.halves import EarlyStatistics, ModelHalf
-from orbitsplit.learning.training.losses import compute_logit_gradient, compute_logit_offsets
+from orbitsplit.learning.training.losses import (
+    compute_logit_gradient,
+    compute_logit_offsets,
+    expand_labels,
+)
 from orbitsplit.learning.training.privacy import GaussianMechanism
 from orbitsplit.learning.training.sampler import BatchSampler
 from orbitsplit.scenario.sections.learning import Training
@@ -66,6 +70,8 @@ class TrainingSetup:
     labels: Array
     local_tensors: LocalTensors
     mechanism: GaussianMechanism | None = None
+    # By clip, if sensors draw unlabelled ones. Their items of `labels` are placeholders.
+    is_labelled: Array | None = None
     fused_layers: dict[Chain, fused.FusedLayers | None] = dataclasses.field(default_factory=dict)
 
     @functools.cached_property
@@ -96,6 +102,24 @@ class TrainingSetup:
         return ModelHalf(
             chain, layers, weights, self.settings, seed, self.merger.aliases, statistics
         )
+
+    @property
+    def target_row_length(self) -> int:
+        return self.class_count + (self.is_labelled is not None)
+
+    def gather_target_rows(self, indices: Array) -> FloatArray:
+        """Return the clips' targets. With `is_labelled`, a last column has their flags."""
+        targets = expand_labels(self.labels.take(indices), self.class_count)
+        if self.is_labelled is None:
+            return targets
+        flags = self.is_labelled.take(indices)[:, None]
+        return np.concatenate([targets * flags, flags], axis=1)
+
+    def split_target_rows(self, rows: FloatArray) -> tuple[FloatArray, Array]:
+        """Return the targets of `gather_target_rows`, and whether each is labelled."""
+        if self.is_labelled is None:
+            return rows, np.ones(len(rows), bool)
+        return rows[:, :-1], rows[:, -1] > 0
 
     def differentiate_labels(
         self, logits: FloatArray, labels: Array, divisor: int
@@ -190,12 +214,12 @@ class FrontSession:
     def _draw_batches(self, count: int) -> list[tuple[FloatArray, Array]]:
         setup = self._setup
         indices = self._sampler.draw_batch(count * setup.settings.batch_size)
-        images, labels = setup.images[indices], self._convert_labels(setup.labels.take(indices))
+        images, labels = setup.images[indices], self._gather_labels(indices)
         parts = list_slices(len(indices), setup.settings.batch_size)
         return [(images[part], labels[part]) for part in parts]
 
-    def _convert_labels(self, labels: Array) -> Array:
-        return labels
+    def _gather_labels(self, indices: Array) -> Array:
+        return self._setup.labels.take(indices)
 
 
 class BackSession:

@@ -110,6 +110,15 @@ class Data(Section):
         str | None, Meta(description="The directory whose files `factory` reads in place.")
     ] = None
     arguments: Arguments = None
+    labelled_fraction: Annotated[
+        float,
+        Meta(
+            ge=0,
+            le=1,
+            description="The probability that a training clip keeps its label, and is not "
+            "[unlabelled](unlabelled-clips.md).",
+        ),
+    ] = 1.0
     partition_path: Annotated[
         str | None,
         Meta(description="CSV `sensor,clip_index`. It replaces the generated partition."),

@@ -99,7 +99,7 @@ def measure_job_size(world: World, workload: Workload | None = None) -> JobSize:
         version_byte_count=world.learner.version_byte_count,
         default_process_count=count_default_processes(node_table),
         activation_byte_count=4 * math.prod(model["activation_shape"]),
-        step_clip_count=count_step_clips(world.scenario),
+        step_clip_count=count_step_clips(world.scenario) * world.learner.view_count,
         uses_pytorch=world.scenario.model.factory is not None or not kernels.is_available(),
         runs_user_code=runs_user_code(world),
         is_central=world.scenario.training.scheme == "central",
@@ -203,6 +203,7 @@ def _estimate_version_cpu_s(world: World, size: JobSize, workload: Workload) -> 
     clip_s = (model["front_flops_per_clip"] + model["back_flops_per_clip"]) / NATIVE_FLOPS_PER_S
     # An evaluation has no backward pass, which leaves a third of the FLOPs.
     clip_count = workload.get_version_mean(workload.step_count) * world.scenario.training.batch_size
+    clip_count *= world.learner.view_count
     clip_count += world.dataset.evaluated_clip_count / 3
     tick_s = size.satellite_count * SATELLITE_TICK_CPU_S + size.relay_count * RELAY_TICK_CPU_S
     protocol_s = (
@@ -230,4 +231,4 @@ def _measure_clip_cpu_s(world: World) -> float:
         batches = [(index, *front.forward()) for index, front in enumerate(fronts)]
         for front, gradient in zip(fronts, back.step(batches), strict=True):
             front.backward(gradient)
-    return (time.process_time() - start_s) / (count * training.batch_size)
+    return (time.process_time() - start_s) / (count * training.batch_size * learner.view_count)

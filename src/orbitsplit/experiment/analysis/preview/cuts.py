@@ -21,7 +21,7 @@ def describe_cuts(world: World) -> tuple[list[dict[str, Any]], list[str]]:
             dataset.train_images,
             dataset.class_count,
             scenario.seed,
-            scenario.training.batch_size,
+            world.learner.view_count * scenario.training.batch_size,
             set(world.learner.version_format.frozen_names).difference(world.learner.local_names),
         )
     except InputError as error:
@@ -31,7 +31,7 @@ def describe_cuts(world: World) -> tuple[list[dict[str, Any]], list[str]]:
 
 def _describe_cut(world: World, cost: CutCost) -> dict[str, Any]:
     training, learner = world.scenario.training, world.learner
-    batch_size = training.batch_size
+    batch_size = learner.view_count * training.batch_size
     value_count = batch_size * math.prod(cost.activation_shape)
     codec = create_activation_codec(training.activation_bits)
     downlink_count = codec.count_bytes(value_count) + STEP_HEADER_BYTES
@@ -42,7 +42,9 @@ def _describe_cut(world: World, cost: CutCost) -> dict[str, Any]:
         "activation_shape": list(cost.activation_shape),
         "front_value_count": cost.sent_value_count,
         "front_flops_per_clip": cost.flop_count,
-        "sensor_memory_bytes": estimate_memory_bytes(cost, training, world.dataset.input_shape),
+        "sensor_memory_bytes": estimate_memory_bytes(
+            cost, training, world.dataset.input_shape, learner.view_count
+        ),
         "step_uplink_bytes": uplink_count,
         "step_downlink_bytes": downlink_count,
         "round_bytes": round(estimate_sensor_steps(world) * (uplink_count + downlink_count))

@@ -220,6 +220,7 @@ def _list_skew(skew: dict[str, Any]) -> _Lines:
             f"{skew['held_clip_count']:,} held, {skew['distinct_clip_count']:,} distinct, "
             f"of {skew['train_clip_count']:,} in the training set",
         ),
+        *_list_labelled_clips(skew),
         ("Clips per sensor", format_counts("clips_per_sensor")),
         ("Species per sensor", format_counts("species_per_sensor")),
         ("Species per relay", format_counts("species_per_relay")),
@@ -229,6 +230,16 @@ def _list_skew(skew: dict[str, Any]) -> _Lines:
             "(total variation distance; 0 is IID)",
         ),
     ]
+
+
+def _list_labelled_clips(skew: dict[str, Any]) -> _Lines:
+    if "labelled_clip_count" not in skew:
+        return []
+    held_count = skew["held_labelled_clip_count"]
+    text = f"{held_count:,} held, and {skew['labelled_clip_count']:,} in the training set"
+    if held_count == skew["held_clip_count"]:
+        text += f"; {skew['empty_sensor_count']:,} sensors have none, and do not train"
+    return [("Labelled clips", text)]
 
 
 def _list_model(model: dict[str, Any], byte_counts: dict[str, int]) -> _Lines:
