@@ -109,6 +109,11 @@ class _Progress:
         self._refresh_time_s = 0.0
         self._was_running = self._has_started = False
         self._ended_names: set[str] = set()
+        self._open_jobs: Sequence[ScheduledJob] = ()
+        self._scanned, self._scan_time_s = (
+            (0, 0),
+            0.0,
+        )  # the id and the length of the last full scan
         self._restart_counts: Counter[str] = Counter()
         self._last_lines: dict[str, tuple[object, float]] = {}  # Evaluated version and time.
 
@@ -120,9 +125,18 @@ class _Progress:
             self._live.update(Text(line), refresh=True) if self._live else self._print_line(line)
 
     def update(self, jobs: Sequence[ScheduledJob]) -> None:
-        self._print_events(jobs)
         now_s = time.monotonic()
-        running_jobs = [job for job in jobs if job.state == "running" or job.reported_status]
+        # An ended job is rarely reopened, so most calls scan only the others.
+        if (
+            id(jobs),
+            len(jobs),
+        ) != self._scanned or now_s - self._scan_time_s >= MAX_LINE_INTERVAL_S:
+            self._open_jobs, self._scanned, self._scan_time_s = jobs, (id(jobs), len(jobs)), now_s
+        self._print_events(self._open_jobs, len(jobs))
+        self._open_jobs = [job for job in self._open_jobs if job.state != "ended"]
+        running_jobs = [
+            job for job in self._open_jobs if job.state == "running" or job.reported_status
+        ]
         # A single job's last versions, or all of them, can fall between two refreshes.
         is_last_line = self._was_running and not (running_jobs or self._live) and len(jobs) == 1
         self._was_running = bool(running_jobs)
@@ -150,14 +164,14 @@ class _Progress:
         line_time_s = self._last_lines.get(name, (None, self._start_time_s))[1]
         return now_s - line_time_s >= MAX_LINE_INTERVAL_S
 
-    def _print_events(self, jobs: Sequence[ScheduledJob]) -> None:
+    def _print_events(self, jobs: Sequence[ScheduledJob], job_count: int) -> None:
         for job in jobs:
             for reason in job.restart_reasons[self._restart_counts[job.name] :]:
                 self._restart_counts[job.name] += 1
                 self._print_line(f"{job.name}: restarting, because {reason}")
-            if len(jobs) > 1 and job.summary is not None and job.name not in self._ended_names:
+            if job_count > 1 and job.summary is not None and job.name not in self._ended_names:
                 self._ended_names.add(job.name)
-                count = f"[{len(self._ended_names)}/{len(jobs)}]"
+                count = f"[{len(self._ended_names)}/{job_count}]"
                 self._print_line(f"{count} {job.name}: {describe_outcome(job.summary)}")
 
     def _render_table(

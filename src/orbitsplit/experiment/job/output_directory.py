@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import fcntl
+import fnmatch
 import itertools
 import json
 import os
@@ -301,7 +302,12 @@ def remove_temporary_files(directory: Path) -> None:
     for name in entries.own:
         if get_temporary_target(os.path.basename(name)):
             names.append(name)
-        names += (str(path.relative_to(directory)) for path in (directory / name).rglob(".*.tmp"))
+        for parent, *children in os.walk(f"{directory}/{name}"):
+            paths = (
+                f"{parent}/{child}"
+                for child in fnmatch.filter(itertools.chain(*children), ".*.tmp")
+            )
+            names += (os.path.relpath(path, directory) for path in paths)
     for name in (ARTIFACT_DIRECTORY, CODE_SNAPSHOT_DIRECTORY):  # The user's code may write others.
         paths = (directory / name).rglob(f".{'[0-9a-f]' * 32}.tmp")
         names += (str(path.relative_to(directory)) for path in paths)

@@ -139,9 +139,12 @@ def _list_record_names(directory: Path) -> list[str]:
         if name == BACKUP_DIRECTORY:
             names += (f"{name}/{nested}" for nested in _list_record_names(directory / name))
         elif name.partition("/")[0] not in _IGNORED_NAMES:
-            is_disk = (directory / name).is_dir()
-            names += (
-                [f"{name}/{file}" for file in os.listdir(directory / name)] if is_disk else [name]
-            )
-    paths = {name: directory / name for name in names}
-    return [name for name, path in paths.items() if path.is_file() and path.name[0] != "."]
+            try:
+                names += (f"{name}/{file}" for file in os.listdir(f"{directory}/{name}"))
+            except (NotADirectoryError, FileNotFoundError):
+                names.append(name)
+    return [
+        name
+        for name in names
+        if name.rpartition("/")[2][0] != "." and os.path.isfile(f"{directory}/{name}")
+    ]

@@ -44,11 +44,11 @@ def locate_stored_jobs(
     )
     for name, directory in checkpoints.items():
         directories.setdefault(name, directory)
-    stored_inputs = {}
+    requested, stored_inputs = {job.name: job.inputs for job in jobs}, {}
     for name, directory in directories.items():
         with contextlib.suppress(InputError):  # The decision to continue reports it.
-            stored_inputs[name] = read_recorded_inputs(directory)
-    names = _match_jobs({job.name: job.inputs for job in jobs}, stored_inputs)
+            stored_inputs[name] = read_recorded_inputs(directory, requested.get(name))
+    names = _match_jobs(requested, stored_inputs)
     matched_names = set(names.values())
     used_names = matched_names | {job.name for job in jobs}
     for job in jobs:
@@ -95,6 +95,8 @@ def omit_runtime(inputs: Inputs) -> dict[str, str]:
 
 def find_duplicates(jobs: Sequence[ScheduledJob]) -> dict[str, ScheduledJob]:
     """Return, by the name of each new job that needs no training, the job that it will copy."""
+    if all(job.directory.exists() for job in jobs):
+        return {}
     originals: dict[tuple[Identity, str], ScheduledJob] = {}
     duplicates = {}
     for job in sorted(jobs, key=lambda job: not job.directory.exists()):
@@ -125,15 +127,19 @@ def copy_job(original: ScheduledJob, duplicate: ScheduledJob, staging_directory:
 
 def _match_jobs(requested: Mapping[str, Inputs], stored: Mapping[str, Inputs]) -> dict[str, str]:
     """Return the stored job's name, by the name of the requested job that continues it."""
+    # The usual case needs no identity, and no comparison of all pairs.
+    names = {name: name for name in requested if requested[name] == stored.get(name)}
     groups: dict[Identity, tuple[dict[str, Inputs], dict[str, Inputs]]] = {}
     for index, inputs_by_name in enumerate((requested, stored)):
         for name, inputs in inputs_by_name.items():
-            groups.setdefault(_identify_job(inputs, _FREE_PREFIXES), ({}, {}))[index][name] = inputs
-    return dict(pair for group in groups.values() for pair in _match_limits(*group).items())
+            if name not in names:
+                identity = _identify_job(inputs, _FREE_PREFIXES)
+                groups.setdefault(identity, ({}, {}))[index][name] = inputs
+    return names | dict(pair for group in groups.values() for pair in _match_limits(*group).items())
 
 
 def _match_limits(requested: dict[str, Inputs], stored: dict[str, Inputs]) -> dict[str, str]:
-    """Like `_match_jobs`, for jobs that differ only in `_FREE_PREFIXES`. It changes both tables."""
+    """Like `_match_jobs`, for jobs that differ only in `_FREE_PREFIXES`."""
 
     def rank_pair(name: str, stored_name: str) -> tuple[object, ...]:
         inputs, recorded = requested[name], stored[stored_name]
@@ -152,9 +158,7 @@ def _match_limits(requested: dict[str, Inputs], stored: dict[str, Inputs]) -> di
             [-read_limit(recorded, key) for key in LIMIT_KEYS],  # It has the fewest alternatives.
         )
 
-    names = {name: name for name in requested if requested[name] == stored.get(name)}
-    for name in names:  # The usual case needs no comparison of all pairs.
-        del requested[name], stored[name]
+    names: dict[str, str] = {}
     pairs = sorted(itertools.product(requested, stored), key=lambda pair: rank_pair(*pair))
     # By stored job: the requested ones that lower none of its limits, the preferred one first.
     candidates: dict[str, list[str]] = {stored_name: [] for stored_name in stored}

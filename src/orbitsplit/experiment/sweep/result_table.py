@@ -29,15 +29,17 @@ class ResultTable:
         self._path = path
         self._jobs = jobs
         self._progress_callback = progress_callback
-        self._states: list[str] = []
+        self._open_jobs = list(jobs)  # that had not ended at the last rewrite
+        self._states: list[str] | None = None  # of those, at that time
         self._due_s = 0.0
 
     def update(self, _scheduled_jobs: Sequence[ScheduledJob]) -> None:
         """The table has every job of the sweep, also those that the caller does not schedule."""
-        states: list[str] = [job.state for job in self._jobs]
+        states: list[str] = [job.state for job in self._open_jobs]
         started_s, started_cpu_s = time.monotonic(), time.thread_time()
-        if states != self._states and (started_s >= self._due_s or set(states) == {"ended"}):
-            self._states = states
+        if states != self._states and (started_s >= self._due_s or set(states) <= {"ended"}):
+            self._open_jobs = [job for job in self._jobs if job.state != "ended"]
+            self._states = [job.state for job in self._open_jobs]
             write_table(self._path, format_rows(self._jobs))
             self._due_s = started_s + TABLE_INTERVAL_FACTOR * (time.thread_time() - started_cpu_s)
         if self._progress_callback is not None:

@@ -290,7 +290,7 @@ class Scheduler:
 
     def _load_job(self, job: ScheduledJob) -> None:
         """Set the job's state from its directory. Raise InputError if it cannot continue there."""
-        job.stored = read_stored_job(job.directory)
+        job.stored = read_stored_job(job.directory, job.inputs)
         if job.snapshot:
             job.snapshot.attach_stored_job(job.directory, job.stored, job.inputs)
         self._decide_continuation(job)

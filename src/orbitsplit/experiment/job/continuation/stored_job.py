@@ -60,15 +60,15 @@ class _ContinuedRun(Run):
         return watermark and fit_watermark(self.path, watermark)
 
 
-def read_stored_job(directory: Path) -> StoredJob:
-    """Raise InputError if a later release wrote the job."""
+def read_stored_job(directory: Path, expected_inputs: Mapping[str, str] | None = None) -> StoredJob:
+    """Raise InputError if a later release wrote the job. `expected_inputs` only saves time."""
     if not directory.is_dir():
         return StoredJob()
     run, inputs, inputs_error = _ContinuedRun(directory), None, ""
     if (format_version := _read_format_version(directory)) is not None:
         check_format_version(directory / layout.RUN_FILE, format_version)
     try:
-        inputs = read_recorded_inputs(directory)
+        inputs = read_recorded_inputs(directory, expected_inputs)
     except InputError as error:
         inputs_error = str(error)
     damage = _describe_damage(directory, *_KEPT_NAMES)

@@ -160,14 +160,21 @@ def _convert_earlier_arguments(arguments: dict[str, Any]) -> dict[str, Any]:
     return tomllib.loads(tomli_w.dumps(items))
 
 
-def read_recorded_inputs(directory: Path) -> dict[str, str]:
-    """Return the inputs of the job in `directory`, as this release describes them."""
+def read_recorded_inputs(
+    directory: Path, expected: Mapping[str, str] | None = None
+) -> dict[str, str]:
+    """Return the inputs of the job in `directory`, as this release describes them.
+
+    A record that equals `expected`, from `describe_inputs`, has every key, so it needs no upgrade.
+    """
     recorded = read_json(path := directory / layout.INPUTS_FILE, dict[str, str])
     recorded = {
         key: value
         for key, value in (recorded | read_opened_log(directory)).items()
         if not key.endswith("strategy.revision")
     }
+    if recorded == expected:
+        return recorded
     try:
         table = _revert_edits(Run(directory).stored_settings, recorded)
         scenario = convert_scenario(upgrade_table(table))

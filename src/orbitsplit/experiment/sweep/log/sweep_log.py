@@ -5,6 +5,8 @@ earlier commits give, and builds them again if another writer takes the index. S
 to a state that its writer has not seen.
 """
 
+import random
+import time
 import uuid
 from collections.abc import Callable, Sequence
 
@@ -18,8 +20,12 @@ from orbitsplit.experiment.sweep.log.entries import Entry
 from orbitsplit.experiment.sweep.log.state import SweepState
 
 LOG_PREFIX = "log/"
-SERIAL_READ_COUNT = 4  # A reader that finds more commits than this requests several at once.
+# A writer that has lost an index requests so many commits at once. One round trip then usually
+# reaches the end of the log, and that writer can win the next index.
+CONTENDED_READ_COUNT = 3
 MAX_READ_AHEAD_COUNT = 64
+MAX_BACKOFF_FACTOR, MAX_BACKOFF_S = 32, 1.0  # The factor applies to the duration of a create.
+_backoff_random = random.SystemRandom()
 
 
 class Commit(msgspec.Struct):
@@ -48,12 +54,17 @@ class SweepLog:
     def append_entries(self, create_entries: Callable[[SweepState], Sequence[Entry]]) -> bool:
         """Commit the result of `create_entries`. Return False once the state accepts none of it."""
         self.read_entries()
+        backoff_factor = 0
         while any(map(self.state.accepts_entry, entries := create_entries(self.state))):
-            commit = Commit(uuid.uuid4().hex, list(entries))
+            commit, start_s = Commit(uuid.uuid4().hex, list(entries)), time.monotonic()
             if self.store.create_object(format_log_key(self.commit_count), encode_object(commit)):
                 self._apply_commit(commit)
                 return True
-            if commit.commit_id in self._read_new_commits():
+            # Without a backoff, every waiting writer would attempt every index.
+            backoff_s = min(backoff_factor * (time.monotonic() - start_s), MAX_BACKOFF_S)
+            time.sleep(_backoff_random.uniform(0, backoff_s))
+            backoff_factor = min(2 * backoff_factor + 2, MAX_BACKOFF_FACTOR)
+            if commit.commit_id in self._read_new_commits(CONTENDED_READ_COUNT):
                 return True
         return False
 
@@ -75,16 +86,16 @@ class SweepLog:
             "The jobs that are installed in the output directory are kept."
         )
 
-    def _read_new_commits(self) -> list[str]:
-        """Return their ids."""
+    def _read_new_commits(self, count: int = 1) -> list[str]:
+        """Return their ids. The first round trip requests `count` commits, and each later one more."""
         commit_ids: list[str] = []
         while True:
-            count = min(len(commit_ids), MAX_READ_AHEAD_COUNT)
-            for commit in self._read_commits(count if count >= SERIAL_READ_COUNT else 1):
+            for commit in self._read_commits(count):
                 if commit is None:
                     return commit_ids
                 self._apply_commit(commit)
                 commit_ids.append(commit.commit_id)
+            count = min(2 * count, MAX_READ_AHEAD_COUNT)
 
     def _read_commits(self, count: int) -> list[Commit | None]:
         if count == 1:
