@@ -22,16 +22,17 @@ class Observer:
         monkeypatch.setattr(heartbeats, "time", SimpleNamespace(monotonic=lambda: self.now_s))
         self.log = SweepLog(MemoryStore())
         self.writer = SimpleNamespace(key="", has_failed=False, is_blocked=False)
+        self.writer.get_interval_s = lambda: 1.0
         self.monitor = HeartbeatMonitor(self.log, self.writer)
         self.log.store.create_object("heartbeats/a.0", b"")
 
-    def add_worker(self, host, pid=1, pid_namespace="other", worker_id="a"):
-        assert self.log.append_entry(Joined(worker_id, "", host, pid, 1, TIMEOUT_S, pid_namespace))
+    def add_worker(self, host, pid=1, pid_namespace="other", worker_id="a", timeout_s=TIMEOUT_S):
+        assert self.log.append_entry(Joined(worker_id, "", host, pid, 1, timeout_s, pid_namespace))
 
     def is_live_after(self, count, interval_s=0.5):
         for _ in range(count):
             self.now_s += interval_s
-            self.writer.key = self.writer.key if self.writer.is_blocked else f"{self.now_s:020f}"
+            self.writer.key = self.writer.key if self.writer.is_blocked else f"{self.now_s:020.0f}"
             self.monitor.observe_workers()
             self.monitor.expire_workers()
         return bool(self.log.state.workers)
@@ -49,6 +50,13 @@ def test_lease_expires_after_its_timeout_without_a_new_counter(observer):
     assert observer.is_live_after(2 * TIMEOUT_S - 2)
     assert not observer.is_live_after(4)
     assert not observer.log.store.list_keys("heartbeats/")
+
+
+def test_observer_with_slower_heartbeats_expires_a_short_lease(observer):
+    observer.add_worker("other", timeout_s=2)
+    assert observer.is_live_after(15, interval_s=0.1) and not observer.is_live_after(
+        15, interval_s=0.1
+    )
 
 
 def test_time_in_which_the_observer_was_paused_does_not_count(observer):
@@ -81,7 +89,7 @@ def test_worker_that_has_exited_expires_at_once_on_its_machine(
 def test_listed_keys_grow_linearly_with_the_workers(observer, monkeypatch):
     """Each worker lists all keys, so its rate of listings must fall in proportion to their number."""
     store, rates, listings = observer.log.store, [], []
-    monkeypatch.setattr(store, "list_keys", lambda prefix: listings.append(prefix) or [])
+    monkeypatch.setattr(store, "list_keys", lambda prefix, **_: listings.append(prefix) or [])
     for worker_count in (64, 128):
         for index in range(len(observer.log.state.workers), worker_count):
             observer.add_worker("other", worker_id=str(index))

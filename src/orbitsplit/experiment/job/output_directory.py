@@ -303,11 +303,8 @@ def remove_temporary_files(directory: Path) -> None:
         if get_temporary_target(os.path.basename(name)):
             names.append(name)
         for parent, *children in os.walk(f"{directory}/{name}"):
-            paths = (
-                f"{parent}/{child}"
-                for child in fnmatch.filter(itertools.chain(*children), ".*.tmp")
-            )
-            names += (os.path.relpath(path, directory) for path in paths)
+            for child in fnmatch.filter(itertools.chain(*children), ".*.tmp"):
+                names.append(os.path.relpath(f"{parent}/{child}", directory))
     for name in (ARTIFACT_DIRECTORY, CODE_SNAPSHOT_DIRECTORY):  # The user's code may write others.
         paths = (directory / name).rglob(f".{'[0-9a-f]' * 32}.tmp")
         names += (str(path.relative_to(directory)) for path in paths)

@@ -72,13 +72,14 @@ class HeartbeatWriter:
         """A worker that holds jobs must keep calling it, or its counter stops."""
         self._activity, self._activity_s = activity, time.monotonic()
 
+    def get_interval_s(self) -> float:
+        return compute_heartbeat_interval_s(self._lease_timeout_s, len(self._log.state.workers))
+
     def close(self) -> None:
         self._is_closed.set()
 
     def _write_heartbeats(self) -> None:
-        while not self._is_closed.wait(
-            compute_heartbeat_interval_s(self._lease_timeout_s, len(self._log.state.workers))
-        ):
+        while not self._is_closed.wait(self.get_interval_s()):
             idle_s = time.monotonic() - self._activity_s
             if self._activity.jobs and idle_s > STALL_TIMEOUT_FACTOR * self._lease_timeout_s:
                 continue
@@ -142,7 +143,7 @@ class HeartbeatMonitor:
         keys = {_get_worker_id(key): key for key in sorted(self._list_keys())}
         if self._writer:
             own = _update_observation(self._own_observation, self._writer.key, elapsed_s)
-            is_late = own.silence_s > SILENT_HEARTBEAT_COUNT * interval_s + BASE_INTERVAL_S / 4
+            is_late = own.silence_s > SILENT_HEARTBEAT_COUNT * self._writer.get_interval_s()
             self._own_observation = own
             elapsed_s = -math.inf if self._writer.has_failed or is_late else elapsed_s
         previous, self.observations = self.observations, {}
