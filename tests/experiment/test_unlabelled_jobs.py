@@ -255,3 +255,41 @@ def test_views_count_towards_a_types_memory():
     build_world(load_scenario(TYPED, limit := {"sensors.types.0.memory_bytes": needed}))
     with pytest.raises(InputError, match="does not fit"):
         build_world(load_scenario(TYPED, limit | FIXMATCH))
+
+
+SKIPPING_MODEL = """
+from torch import nn
+
+class Model(nn.Module):
+    def __init__(self, input_shape, class_count):
+        super().__init__()
+        self.first, self.second = nn.Linear(144, 8), nn.Linear(8, 8)
+        self.head = nn.Linear(8, class_count)
+
+    def forward(self, clips):
+        early = self.first(clips.flatten(1))
+        late = self.second(early.tanh())
+        return {"logits": self.head(late), "early": early, "late": late}
+"""
+
+
+def test_only_an_output_of_the_sensors_layers_is_refused(tmp_path):
+    def build_job(key):
+        (tmp_path / key).mkdir()
+        overrides = write_algorithm(tmp_path / key, LOSS + f"context.outputs[{key!r}].sum()")
+        (path := tmp_path / key / "code/model.py").write_text(SKIPPING_MODEL)
+        model = {"model.factory": f"{path}:Model", "model.cut": "second"}
+        return build_world(load_scenario(TINY, overrides | model))
+
+    assert build_job("late").learner.describe_model()["back_stages"] == ["torch"]
+    with pytest.raises(InputError, match="the output of first crosses"):
+        build_job("early")
+
+
+def test_users_codec_gets_all_views_as_one_tensor():
+    codec = {"training.activation_codec_factory": f"{TESTS}/oracle/typed_models.py:RowCodec"}
+    single, double = (
+        build_world(load_scenario(TYPED, codec | each)).learner for each in ({}, FIXMATCH)
+    )
+    for first, second in zip(single.sensor_costs, double.sensor_costs, strict=True):
+        assert second.activation_byte_count == 2 * first.activation_byte_count - 4  # a header

@@ -89,8 +89,8 @@ class RoundContext:
         """What the model's `forward` returned for the current batch, or with views for each."""
         if (create_outputs := self.step_values.create_outputs) is None:
             raise AttributeError(
-                "context.outputs exists only in compute_loss, and only if the algorithm's own "
-                "files read it as an attribute"
+                "context.outputs exists only in compute_loss, and only if that method or one of "
+                "your files reads it as an attribute"
             )
         return create_outputs()
 
@@ -104,8 +104,8 @@ class Algorithm:
         self.methods = self._instance.list_methods(METHOD_NAMES)
         self.uses_unlabelled_clips = _read_unlabelled_flag(self._instance, factory)
         # The relay must know before its forward pass whether to keep more than the logits.
-        self.reads_outputs = (
-            "compute_loss" in self.methods and "outputs" in factory.modules.sources.list_names()
+        self.reads_outputs = "compute_loss" in self.methods and (
+            scenario.model.factory is None or "outputs" in self._list_loss_names()
         )
         self._check_methods(scenario.training.scheme)
         self.initial_broadcast = self._create_tensors("create_broadcast", copy_tensors(parameters))
@@ -160,6 +160,11 @@ class Algorithm:
             summary,
         )
         return add_prefix(BROADCAST_PREFIX, broadcast)
+
+    def _list_loss_names(self) -> set[str]:
+        """Return the names in the user's files, and in a `compute_loss` from an installed package."""
+        code = getattr(self._instance.get_attribute("compute_loss", None), "__code__", None)
+        return self.factory.modules.sources.list_names().union(code.co_names if code else ())
 
     def _check_methods(self, scheme: str) -> None:
         description = self.factory.description
