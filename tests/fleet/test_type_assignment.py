@@ -10,6 +10,7 @@ from orbitsplit.experiment.analysis.preview.job import preview_scenario
 from orbitsplit.experiment.analysis.preview.text import format_preview
 from orbitsplit.fleet.power import WATT_HOUR_NJ
 from orbitsplit.fleet.sensor_types import apportion_sensors
+from orbitsplit.protocol.training.stragglers import describe_stragglers
 from orbitsplit.scenario import load_scenario
 from orbitsplit.simulation.world import build_world
 
@@ -180,3 +181,11 @@ def test_key_that_reaches_no_sensor_is_refused(tmp_path, override, cause):
 def test_onboard_fleet_refuses_fractions_and_rates(types, message):
     with pytest.raises(InputError, match=message):
         load_scenario(SCENARIOS / "onboard.toml", {"sensors.types": types})
+
+
+def test_only_the_type_with_large_messages_is_slow(load_tiny):
+    """Both types have the same rate and step time, but the logits are 36 times smaller."""
+    types = [OLD | {"cut": 4}, NEW | {"cut": 1}]
+    overrides = {"links.sensor_kbit_s": 0.15, "training.steps_per_round": 8}
+    note = describe_stragglers(build_world(load_tiny(types, None, overrides)))
+    assert "sensor-5, sensor-6, sensor-7, sensor-13, sensor-14 and 13 more (" in note
