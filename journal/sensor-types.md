@@ -49,4 +49,17 @@ The lab's job ran for 20 versions on 4 cores of a busy machine, alternately. The
 | With types | 32,200, 43,100, 35,000, 36,700 | 99%, 97%, 93%, 103% |
 | With 8 bits, without and with types (one run each) | 30,600 and 29,800 | 97% |
 
-Each seeded trial can be repeated with types and the same faults, 10,000,000,000 seeds later.
+Each seeded trial can be repeated with types and the same faults, 10,000,000,000 seeds later. A type's step and rate are from half to twice the fleet's.
+None of 1,937 trials with types violated P1, P2, P3, P5 or F3.
+
+| Trials | Pairs | Without types | With types |
+|---|---|---|---|
+| The ranges from 0 to seasons | 516 | 1 miss of F2 | The same miss, and 1 stalled job |
+| Without slack | 1,421 | 16 misses of P4 | 28 |
+
+In the stalled job, the only sensor with a charge needs 12.5 s for a step and wakes for 12 s, which is a known limit.
+
+Trials without slack miss P4 more often with types. In the two misses of rule 2 that were traced, a relay drew a slower type than the median sensor's, whose time the deadline allows.
+The rule for [slow sensors](stragglers.md) shortens a training only beyond 3W/2, or after a wait. Unequal sensors without types show part of the effect: of 1,073 such trials, 12 missed with equal sensors, 17 with the
+types' step times and rates as rows of `sensors.path`, and 23 with the types. Those counts are too small to say whether the cuts add to it.
+A relay could prefer its fastest sensors when a pass barely fits the cycle. That was not built, because it would change the draws of every job with unequal sensors.
