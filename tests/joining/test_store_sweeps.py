@@ -7,6 +7,7 @@ import signal
 
 import numpy as np
 import pytest
+from tests.cluster.loopback import patch_environment
 from tests.experiment.studies import (
     STRATEGY_SETTINGS,
     format_strategy,
@@ -221,3 +222,27 @@ def test_interrupted_local_sweep_has_no_running_row(study):
         study.run_sweep(join=False, progress_callback=interrupt_command)
     with (study.output / "results.csv").open(newline="") as stream:
         assert [row["status"] for row in csv.DictReader(stream)] == ["interrupted"]
+
+
+BLOCKED_STORE = """
+import os, sys, time
+
+def block_request(event, arguments):
+    while event == "open" and str(arguments[0]).startswith({store!r}) and os.path.exists({flag!r}):
+        time.sleep(0.05)
+
+sys.addaudithook(block_request)
+from orbitsplit.backends import termination
+termination.TERMINATION_DELAY_S = 4
+"""
+
+
+def test_worker_exits_after_sigterm_although_its_store_never_answers(study, tmp_path):
+    study.write_sweep([1], 5000)
+    submit_jobs(study)
+    source = BLOCKED_STORE.format(store=str(study.store), flag=str(tmp_path / "blocked"))
+    worker = study.start_worker(environment=patch_environment(tmp_path / "patch", source))
+    worker.wait_until(lambda: study.read_entries("claimed"))
+    (tmp_path / "blocked").touch()
+    worker.process.send_signal(signal.SIGTERM)
+    worker.expect_exit(130)

@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import shutil
+import tempfile
 import time
 from pathlib import Path
 
@@ -13,6 +14,7 @@ from orbitsplit.experiment.job.continuation.checkpoint_copy import (
     has_all_increments,
 )
 from orbitsplit.experiment.job.continuation.transaction import apply_continuation
+from orbitsplit.experiment.job.output_directory import write_scenario
 from orbitsplit.experiment.sweep.joining.results import RESULT_NAME, copy_tree
 from orbitsplit.experiment.sweep.replacement import merge_tree, rename_once, replace_job
 from orbitsplit.experiment.sweep.scheduled_job import ScheduledJob
@@ -78,7 +80,7 @@ def adopt_former_checkpoint(sweep_directory: Path, job: ScheduledJob) -> None:
                 target.parent.mkdir(parents=True, exist_ok=True)
                 copy_file(source, target)
     for path in sorted(paths, key=layout.find_last_checkpoint, reverse=True):
-        if has_all_increments(path) and can_continue_from(job, path):
+        if has_all_increments(path) and _has_job_settings(job, path):
             apply_continuation(job.continuation, job.directory, job.scenario, job.inputs)
             names = (layout.CODE_SNAPSHOT_DIRECTORY, layout.MACHINE_FILE)
             for name in (name for name in names if (path / name).exists()):
@@ -93,6 +95,15 @@ def adopt_former_checkpoint(sweep_directory: Path, job: ScheduledJob) -> None:
 def delete_former_checkpoints(sweep_directory: Path, job_name: str) -> None:
     for directory in _list_epoch_directories(sweep_directory, job_name):
         shutil.rmtree(directory, ignore_errors=True)
+
+
+def _has_job_settings(job: ScheduledJob, checkpoint_directory: Path) -> bool:
+    """It lacks a scenario.toml, without which its inputs would lack every key of a later release."""
+    with tempfile.TemporaryDirectory() as name:
+        for path in checkpoint_directory.iterdir():
+            Path(name, path.name).symlink_to(path.absolute())
+        write_scenario(Path(name), job.scenario, sync=False)
+        return can_continue_from(job, Path(name))
 
 
 def _list_epoch_directories(sweep_directory: Path, job_name: str) -> list[Path]:

@@ -24,7 +24,6 @@ from orbitsplit.experiment.store import HEARTBEAT_PREFIX, PRIVATE_PREFIX, Direct
 from orbitsplit.experiment.store.interface import MARKER_KEY
 from orbitsplit.experiment.sweep.cluster.connection import SchedulerConnection
 from orbitsplit.experiment.sweep.heartbeat import Activity
-from orbitsplit.experiment.sweep.joining import former_leases
 from orbitsplit.experiment.sweep.joining.exclusive_use import EXCLUSIVE_ID
 from orbitsplit.experiment.sweep.log.entries import Entry, Left, SweepOpened
 from orbitsplit.experiment.sweep.log.heartbeats import describe_worker
@@ -123,19 +122,9 @@ class ClusterSubmitter(Submitter):
             while self.starter.is_preparing() and time.monotonic() < deadline_s:
                 self.starter.raise_error()
                 time.sleep(POLL_INTERVAL_S)
-            self._adopt_former_checkpoints()
             self._open_generation()  # again, now with the platform
             self._is_open = True
         super()._submit_jobs()
-
-    def _adopt_former_checkpoints(self) -> None:
-        names = former_leases.list_former_checkpoints(self._output_directory)
-        for job in self._list_unfinished_jobs():
-            if job.name in names and self._lock_job(job):
-                former_leases.adopt_former_checkpoint(self._output_directory, job)
-                self._load_job(job)
-                self._unlock_job(job)
-                former_leases.delete_former_checkpoints(self._output_directory, job.name)
 
     def _create_base_key(self, job: ScheduledJob) -> str:
         """Checkpoints name its packs, so it is deleted with them."""

@@ -40,6 +40,7 @@ from orbitsplit.experiment.store import (
 )
 from orbitsplit.experiment.sweep.heartbeat import Activity
 from orbitsplit.experiment.sweep.job_reuse import compute_job_digest
+from orbitsplit.experiment.sweep.joining import former_leases
 from orbitsplit.experiment.sweep.log.entries import (
     Entry,
     JobAdded,
@@ -160,6 +161,7 @@ class Submitter(Scheduler):
 
     def _submit_jobs(self) -> None:
         """The objects precede the entries. They are uploaded again only if the log gains other changes."""
+        self._adopt_former_checkpoints()
         uploaded: dict[str, Entry] = {}
         rejected_count = len(self.log.state.rejected_ids)
         submissions = () if rejected_count else filter(None, self._submissions.values())
@@ -183,6 +185,16 @@ class Submitter(Scheduler):
         self._remote = {job.name: job for job in self._list_unfinished_jobs()}
         self._stale_names, self._rejected_count = set(self._remote), rejected_count
         self._worker_s = time.monotonic()
+
+    def _adopt_former_checkpoints(self) -> None:
+        """Those of an earlier release's `--join` become the records from which the jobs continue."""
+        names = former_leases.list_former_checkpoints(self._output_directory)
+        for job in self._list_unfinished_jobs():
+            if job.name in names and self._lock_job(job):
+                former_leases.adopt_former_checkpoint(self._output_directory, job)
+                self._load_job(job)
+                self._unlock_job(job)
+                former_leases.delete_former_checkpoints(self._output_directory, job.name)
 
     def _upload_jobs(
         self, changes: dict[str, Change], data_keys: dict[str, str]
