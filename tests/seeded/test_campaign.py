@@ -137,3 +137,11 @@ def test_seed_replays():
 def test_mutation_still_applies(name):
     file, text, _ = MUTATIONS[name]
     assert (REPOSITORY / "src/orbitsplit" / file).read_text().count(text) == 1
+
+
+def test_lost_acknowledgement_is_permitted_only_with_the_jobs_own_report(tmp_path):
+    trial = Trial(237)
+    trial.run(tmp_path / "run")
+    assert trial.world.branch_counts.pop("data_loss_reported") == 1
+    violations = trial._find_violations(tmp_path / "run", is_finished=False)
+    assert any(text.startswith("P2: 1 contributions were acknowledged") for text in violations)

@@ -311,6 +311,9 @@ class Trial:
             # Three losses destroyed a version, and with it the record of what it had merged.
             self.world.branch_counts["version_destroyed"] += 1
             violations = filterfalse(promises.follows_from_destroyed_version, violations)
+        if self.world.branch_counts["data_loss_reported"]:
+            # The job has failed for the loss of its record, which P2 then reports too.
+            violations = (text for text in violations if not text.endswith("in no disk's record"))
         yield from violations
         yield from promises.find_repeated_adoptions(history, rows, self.world.node_table)
         links = specification.scenario.links
