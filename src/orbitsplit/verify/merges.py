@@ -6,6 +6,7 @@ of the version's stored sum, and the strategy must turn parent and sum into the 
 
 import numpy as np
 
+from orbitsplit.records.events import ReaderAdopted
 from orbitsplit.records.layout import CLUSTER_AGENTS_FILE, NODE_DIRECTORY
 from orbitsplit.verify.audit import audit_versions, check_checksums
 from orbitsplit.verify.contributions import sum_checksums
@@ -55,7 +56,11 @@ def _check_lost_round(records: RunRecords, check: Check, open_count: int) -> boo
         return False
     names = map(records.node_table.format_name, records.node_table.core_nodes)
     number, stored_count = max(read_open_round(directory / name) for name in names)
-    if number > records.latest_version:  # A version that versions/ lacks may hold them.
+    seen_numbers = [
+        *records.first_relay_rows,
+        *(row.version for row in records.get_rows(ReaderAdopted)),
+    ]
+    if max([number, *seen_numbers]) > records.latest_version:  # That version may hold them.
         return False
     lost_count = open_count - (stored_count if number == records.latest_version else 0)
     if lost_count > 0:
