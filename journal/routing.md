@@ -38,8 +38,32 @@ the last search is continued by the next query with the same parameters. [slot-c
 On about 11,000 random searches of lab.toml and tenfold.toml, every route equalled the first version's, ties included. In one warm process, a query of one
 destination takes 0.8 times as long. Where the hops differ in length, as with `slot_us = 0`, it takes 1.7 times as long.
 
+## Arrays for large constellations
+
+With 10,000 satellites in a grid, routing took 51% of a job. The first guess was that `Router` should keep more than its last search. But a search
+belongs to one source and time, and most of the profile was single packets from gateways to the aggregator, each of which visits half the constellation in Python.
+So the search itself had to be cheaper.
+
+From 400 satellites on, a bucket is expanded by about six NumPy calls on a padded table of neighbors, and the predecessors are looked up only along the
+routes. The loop over openings and endings, and the rule for ties, are shared with the search on sets. The table is rebuilt once enough links have changed, since each later change
+costs Python time in every search. The arrivals are now a list instead of a dictionary and a set, which also helps the small case.
+
+Microseconds per query of 4 kB, from a random source to one or four destinations. Each is the best of three runs on a shared AMD EPYC at a load average near 70, and all three columns gave the same routes.
+
+| Satellites | Release a5a638b3 | Sets | Arrays |
+|---|---|---|---|
+| 80, `range` | 137 | 113 | 139 |
+| 200, `range` | 345 | 292 | 246 |
+| 400, `grid` | 467 | 372 | 214 |
+| 1,584, `grid` | 2,420 | 1,394 | 484 |
+| 10,000, `grid` | 14,376 | | 1,662 |
+
+Where the hops differ in their number of slots, as large messages do under a `links.rate_factory` for crosslinks, every link is still relaxed in Python.
+[constellations.md](constellations.md) has the whole jobs.
+
 ## Considered and not built
 
+- **A search in C.** The extension is optional, so the same rules would have been written twice, to gain at most the 9% of a job that routing still takes.
 - **Breadth-first search over neighbor bitsets.** It is exact only if all hops take the same time.
   Plan files have a rate and a light time per contact, so a second search would have been needed.
   Stored bitsets also grow with the square of the constellation.

@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from orbitsplit.contacts import adjacency
+from orbitsplit.contacts import adjacency, array_search
 from orbitsplit.contacts.blocks import BLOCK_US
 from orbitsplit.contacts.routing import Router
 from orbitsplit.units import SECOND_US, compute_transmission_us, round_up
@@ -156,3 +156,38 @@ def test_route_that_waits_is_valid_only_now(build_crosslink_plan):
     contacts = [(0, 1, 0, 9 * SECOND_US, 8, 0), (1, 2, 40 * SECOND_US, 90 * SECOND_US, 8, 0)]
     route = Router(build_crosslink_plan(contacts, 3), 500_000).find_routes(0, [2], 5, 1000)[2]
     assert (route.departure_us, route.arrival_us, route.valid_until_us) == (5, 41 * SECOND_US, 5)
+
+
+@pytest.mark.parametrize("slot_us", [20_000, 500_000])
+@pytest.mark.parametrize("seed", range(4))
+def test_array_search_gives_the_routes_of_sets(build_crosslink_plan, monkeypatch, seed, slot_us):
+    generator = random.Random(seed)
+    contacts = [
+        (sender, receiver, start_us, end_us, 5000 if start_us < BLOCK_US else 900, 10)
+        for sender, receiver, start_us, end_us, *_ in generate_contacts(generator, 40, 4000)
+    ]
+    plan, array_count = build_crosslink_plan(contacts, 40), 0
+    sets, arrays, time_us = Router(plan, slot_us), Router(plan, slot_us), 3000 * SECOND_US
+    for _ in range(150):
+        time_us += generator.choice([1, 500_000, 2 * SECOND_US, 20 * SECOND_US, -3 * SECOND_US])
+        time_us = round_up(time_us, generator.choice([1, slot_us]))
+        busy = {n: time_us + generator.randrange(2 * SECOND_US) for n in range(0, 40, 2)}
+        query = (
+            generator.randrange(40),
+            generator.sample(range(40), generator.choice([1, 3, 40])),
+            time_us,
+            generator.choice([0, 200, 400_000]),
+            generator.choice([{}, busy]),
+            generator.sample(range(40), generator.randrange(3)),
+            generator.choice([0, 20 * SECOND_US, BLOCK_US]),
+            [contact[:2] for contact in generator.sample(contacts, generator.choice([0, 9]))],
+        )
+        expected = sets.find_routes(*query)
+        with monkeypatch.context() as patch:
+            patch.setattr(array_search, "MIN_ROUTER_COUNT", 0)
+            assert arrays.find_routes(*query) == expected
+        array_count += isinstance(arrays._search, array_search.ArraySearch)
+        routes = sets.find_routes(*query[:4])
+        arrivals_us = {node: route.arrival_us for node, route in routes.items()}
+        assert Router(plan, slot_us).find_arrivals_us(*query[:4]) == arrivals_us
+    assert array_count > 100

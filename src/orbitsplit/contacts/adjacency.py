@@ -12,7 +12,7 @@ from typing import NamedTuple
 import numpy as np
 
 from orbitsplit.contacts.rows import Rows
-from orbitsplit.units import SECOND_US
+from orbitsplit.units import SECOND_US, compute_transmission_us, round_up
 
 MIN_WINDOW_US = 15 * SECOND_US
 # Beyond both counts of entries, the windows are longer, so the lists at most double a large block.
@@ -28,6 +28,13 @@ class LinkBounds(NamedTuple):
     max_kbit_s: float
     min_delay_us: int
     max_delay_us: int
+
+    def compute_hop_range(self, byte_count: int, slot_us: int) -> tuple[int, int, bool]:
+        """Return the least and most microseconds of a hop, and whether both take the same slots."""
+        min_hop_us = compute_transmission_us(byte_count, self.max_kbit_s) + self.min_delay_us
+        max_hop_us = compute_transmission_us(byte_count, self.min_kbit_s) + self.max_delay_us
+        is_uniform = 0 < round_up(min_hop_us, slot_us) == round_up(max_hop_us, slot_us)
+        return min_hop_us, max_hop_us, is_uniform
 
 
 def encode_adjacency(crosslinks: Rows, router_count: int, start_us: int, end_us: int) -> bytes:

@@ -3,6 +3,9 @@
 from collections.abc import Collection, Iterator, Mapping
 from types import MappingProxyType
 
+from orbitsplit.contacts import array_search
+from orbitsplit.contacts.array_search import ArraySearch, NeighborTable
+from orbitsplit.contacts.blocks import BLOCK_US
 from orbitsplit.contacts.plan import ContactPlan
 from orbitsplit.contacts.route import Route
 from orbitsplit.contacts.search import Query, Search
@@ -20,6 +23,7 @@ class Router:
         # An aggregator sends to many gateways in one slot, and one search serves them all.
         self._search: Search | None = None
         self._steps: Iterator[bool] = iter(())  # Held here, so that a search is in no cycle.
+        self._table: NeighborTable | None = None
 
     def find_routes(
         self,
@@ -43,12 +47,46 @@ class Router:
         others = set(avoided) - {source}
         links = frozenset(failed_links).union((second, first) for first, second in failed_links)
         query = Query(source, time_us, byte_count, dict(busy_until_us), others, horizon_us, links)
-        if self._search is None or self._search.query != query:
-            self._search = Search(self._plan, self._slot_us, query)
-            self._steps = self._search.settle_buckets()
-        while not self._search.settled.issuperset(destinations) and next(self._steps, False):
-            pass
-        return self._collect_routes(self._search, destinations)
+        return self._collect_routes(self._settle_destinations(query, destinations), destinations)
+
+    def find_arrivals_us(
+        self,
+        source: int,
+        destinations: Collection[int],
+        time_us: int,
+        byte_count: int,
+        horizon_us: int = DEFAULT_HORIZON_US,
+    ) -> dict[int, int]:
+        """Return only the arrivals of `find_routes`, which costs far less for many destinations."""
+        query = Query(source, time_us, byte_count, {}, set(), horizon_us, frozenset())
+        arrivals_us = self._settle_destinations(query, destinations).arrivals_us
+        return {node: arrivals_us[node] for node in destinations if arrivals_us[node] != NEVER_US}
+
+    def _settle_destinations(self, query: Query, destinations: Collection[int]) -> Search:
+        search = self._search
+        if search is None or search.query != query:
+            search = self._search = self._create_search(query)
+            self._steps = search.settle_buckets()
+        arrivals_us = search.arrivals_us
+        for destination in destinations:
+            while arrivals_us[destination] > search.settled_us:
+                if not next(self._steps, False):
+                    return search
+        return search
+
+    def _create_search(self, query: Query) -> Search:
+        plan, time_us, slot_us = self._plan, query.time_us, self._slot_us
+        if len(plan.node_table.packet_routers) < array_search.MIN_ROUTER_COUNT:
+            return Search(plan, slot_us, query)
+        block, table = plan.blocks.get_block(time_us // BLOCK_US), self._table
+        *_, is_uniform = block.adjacency.bounds.compute_hop_range(query.byte_count, slot_us)
+        if not is_uniform:
+            return Search(plan, slot_us, query)
+        if not (table and table.block is block and table.time_us <= time_us < table.expiry_us):
+            table = self._table = NeighborTable(block, plan.node_table.routers.stop, time_us)
+        if table.receivers is None:
+            return Search(plan, slot_us, query)
+        return ArraySearch(plan, slot_us, query, table)
 
     def _collect_routes(self, search: Search, destinations: Collection[int]) -> dict[int, Route]:
         slot_us, time_us, arrivals_us = self._slot_us, search.query.time_us, search.arrivals_us
@@ -57,7 +95,7 @@ class Router:
         slot_deadlines_us: dict[int, int] = {}
         routes = {}
         for destination in destinations:
-            if destination not in arrivals_us:
+            if arrivals_us[destination] == NEVER_US:
                 continue
             path, node = [], destination
             while node not in tree:

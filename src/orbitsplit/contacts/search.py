@@ -10,7 +10,7 @@ expanded together, as sets, and a link is looked up only if a route passes throu
 """
 
 import heapq
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, MutableSequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -39,94 +39,120 @@ class Search:
 
     def __init__(self, plan: ContactPlan, slot_us: int, query: Query) -> None:
         self.query = query
-        self.arrivals_us = {query.source: query.time_us}
         self._plan = plan
         self._block = plan.blocks.get_block(query.time_us // BLOCK_US)
         self._slot_us = slot_us
         self._window, elapsed_us = divmod(query.time_us % BLOCK_US, self._block.adjacency.window_us)
         self._window_start_us = query.time_us - elapsed_us
-        self.settled: set[int] = set()  # Their arrivals are final.
+        self._min_hop_us, self._max_hop_us, self._is_uniform = (
+            self._block.adjacency.bounds.compute_hop_range(query.byte_count, slot_us)
+        )
+        self.arrivals_us = self._create_arrivals()  # NEVER_US until a satellite is reached
+        self.arrivals_us[query.source] = query.time_us
+        self.settled_us = -1  # Arrivals up to this time are final.
         self._buckets = {query.time_us: {query.source}}  # by arrival; they may be settled since
         self._bucket_times_us = [query.time_us]
         self._hops: dict[int, tuple[int, Hop]] = {}  # with its arrival, unless a sender is regular
         # By arrival: the departure, and the regular senders in ascending order with their receivers.
         self._regular: dict[int, tuple[int, dict[int, list[int]]]] = {}
+        # A source that departs at a slot's start, with no queue, is like any other satellite.
+        is_delayed = query.busy_until_us or query.time_us % slot_us
+        self._irregular = {query.source} if is_delayed else set()
+        self._irregular.update(sender for sender, _ in query.failed_links)
+        self._opened: dict[int, list[Contact]] = {}  # by sender
+        self._ended: dict[int, list[int]] = {}  # by sender, the receivers
 
     def find_hop(self, receiver: int) -> Hop:
         """Return the first of the links that offered the settled `receiver` its arrival."""
         arrival_us = self.arrivals_us[receiver]
         offered_us, hop = self._hops.get(receiver, (NEVER_US, None))
-        departure_us, adjacency = self._regular.get(arrival_us, (0, {}))
-        for sender, receivers in adjacency.items():
-            if receiver in receivers:
-                if hop and offered_us == arrival_us:
-                    rival = hop[0].source
-                    if (self.arrivals_us[rival], rival) < (departure_us, sender):
-                        return hop
-                link = self._get_open_link(sender, receiver)
-                transmission_us = compute_transmission_us(self.query.byte_count, link.kbit_s)
-                return link, departure_us, transmission_us
-        return self._hops[receiver][1]
+        if (offer := self._find_regular_offer(receiver, arrival_us)) is None:
+            return self._hops[receiver][1]
+        if hop and offered_us == arrival_us:
+            rival = hop[0].source
+            if (self.arrivals_us[rival], rival) < offer:
+                return hop
+        link = self._get_open_link(offer[1], receiver)
+        return link, offer[0], compute_transmission_us(self.query.byte_count, link.kbit_s)
 
     def settle_buckets(self) -> Iterator[bool]:
         """Yield whenever the satellites of one more arrival time are settled. Call it once."""
-        source, time_us, byte_count, busy_until_us, avoided, _, failed_links = self.query
-        slot_us, settled, times_us = self._slot_us, self.settled, self._bucket_times_us
-        adjacency, arrivals_us = self._block.adjacency, self.arrivals_us
-        bounds, all_receivers = adjacency.bounds, adjacency.receivers
-        offsets = adjacency.get_offsets(self._window)
-        min_hop_us = compute_transmission_us(byte_count, bounds.max_kbit_s) + bounds.min_delay_us
-        max_hop_us = compute_transmission_us(byte_count, bounds.min_kbit_s) + bounds.max_delay_us
-        is_uniform = 0 < round_up(min_hop_us, slot_us) == round_up(max_hop_us, slot_us)
-        # A source that departs at a slot's start, with no queue, is like any other satellite.
-        irregular = {source} if busy_until_us or time_us % slot_us else set()
-        irregular.update(sender for sender, _ in failed_links)
-        opened: dict[int, list[Contact]] = {}  # by sender
-        ended: dict[int, list[int]] = {}  # by sender, the receivers
-        openings, endings = (
-            self._iterate_openings(),
-            adjacency.iterate_endings(self._window_start_us),
-        )
+        avoided, times_us, arrivals_us = self.query.avoided, self._bucket_times_us, self.arrivals_us
+        openings = self._iterate_openings()
+        endings = self._block.adjacency.iterate_endings(self._window_start_us)
         (opening_us, link), ending = next(openings), next(endings, None)
         while True:
             now_us = times_us[0] if times_us else NEVER_US - 1
             if opening_us <= now_us:
-                if link is None or link.source in avoided or link.destination in settled:
+                if (
+                    link is None
+                    or link.source in avoided
+                    or arrivals_us[link.destination] <= self.settled_us
+                ):
                     pass
-                elif link.source in settled:
+                elif arrivals_us[link.source] <= self.settled_us:
                     self._relax_link(link, opening_us)
                 else:
-                    opened.setdefault(link.source, []).append(link)
+                    self._opened.setdefault(link.source, []).append(link)
                 opening_us, link = next(openings)
                 continue
             if not times_us:
                 return
-            reached = self._buckets.pop(heapq.heappop(times_us)) - settled
-            settled |= reached
+            bucket = self._buckets.pop(heapq.heappop(times_us))
+            self.settled_us = now_us
             yield True
-            while is_uniform and ending and ending[0] <= now_us + max_hop_us:
+            while self._is_uniform and ending and ending[0] <= now_us + self._max_hop_us:
                 if ending[0] <= now_us:
-                    ended.setdefault(ending[1], []).append(ending[2])
+                    self._ended.setdefault(ending[1], []).append(ending[2])
                 else:
-                    irregular.add(ending[1])
+                    self._irregular.add(ending[1])
                 ending = next(endings, None)
             # No open link delivers sooner than this, so most links are rejected by one comparison.
-            bound_us, regular = round_up(now_us + min_hop_us, slot_us), {}
-            for sender in sorted(reached - avoided):
-                receivers = all_receivers[offsets[sender] : offsets[sender + 1]].tolist()
-                if not is_uniform or sender in irregular:
-                    for receiver in receivers:
-                        if arrivals_us.get(receiver, NEVER_US) > bound_us:
-                            self._relax_link(self._get_open_link(sender, receiver), now_us)
-                elif sender in ended:
-                    regular[sender] = list(set(receivers).difference(ended[sender]))
-                else:
-                    regular[sender] = receivers
-                if sender in opened:
-                    for opened_link in opened[sender]:
-                        self._relax_link(opened_link, now_us)
-            if regular:
-                self._expand_regular(regular, now_us, bound_us)
+            self._expand_bucket(bucket, now_us, round_up(now_us + self._min_hop_us, self._slot_us))
+
+    def _create_arrivals(self) -> MutableSequence[int]:
+        return [NEVER_US] * self._plan.node_table.routers.stop
+
+    def _expand_bucket(self, bucket: set[int], now_us: int, bound_us: int) -> None:
+        adjacency, arrivals_us = self._block.adjacency, self.arrivals_us
+        offsets, all_receivers = adjacency.get_offsets(self._window), adjacency.receivers
+        irregular, opened, ended, regular = self._irregular, self._opened, self._ended, {}
+        for sender in sorted(bucket - self.query.avoided):
+            if arrivals_us[sender] != now_us:
+                continue
+            receivers = all_receivers[offsets[sender] : offsets[sender + 1]].tolist()
+            if not self._is_uniform or sender in irregular:
+                self._relax_open_links(sender, receivers, now_us, bound_us)
+            elif sender in ended:
+                regular[sender] = list(set(receivers).difference(ended[sender]))
+            else:
+                regular[sender] = receivers
+            if sender in opened:
+                for link in opened[sender]:
+                    self._relax_link(link, now_us)
+        if regular:
+            self._regular[bound_us] = (now_us, regular)
+            reached = self._get_bucket(bound_us)
+            for receiver in set().union(*regular.values()):
+                if arrivals_us[receiver] > bound_us:
+                    arrivals_us[receiver] = bound_us
+                    reached.add(receiver)
+
+    def _find_regular_offer(self, receiver: int, arrival_us: int) -> tuple[int, int] | None:
+        """Return the departure and the lowest regular sender that reach `receiver` at that time."""
+        departure_us, adjacency = self._regular.get(arrival_us, (0, {}))
+        for sender, receivers in adjacency.items():
+            if receiver in receivers:
+                return departure_us, sender
+        return None
+
+    def _relax_open_links(
+        self, sender: int, receivers: list[int], now_us: int, bound_us: int
+    ) -> None:
+        arrivals_us = self.arrivals_us
+        for receiver in receivers:
+            if arrivals_us[receiver] > bound_us:
+                self._relax_link(self._get_open_link(sender, receiver), now_us)
 
     def _iterate_openings(self) -> Iterator[tuple[int, Contact | None]]:
         """Yield, in time order, the links that are not open at the start of the window.
@@ -156,17 +182,6 @@ class Search:
                 break
         return link
 
-    def _expand_regular(
-        self, adjacency: dict[int, list[int]], departure_us: int, arrival_us: int
-    ) -> None:
-        receivers = set().union(*adjacency.values()) - self.settled
-        for time_us, bucket in self._buckets.items():
-            if time_us < arrival_us:
-                receivers -= bucket
-        self._regular[arrival_us] = (departure_us, adjacency)
-        self.arrivals_us.update(dict.fromkeys(receivers, arrival_us))
-        self._get_bucket(arrival_us).update(receivers)
-
     def _relax_link(self, link: Contact, departure_us: int) -> None:
         query, receiver = self.query, link.destination
         if (link.source, receiver) in query.failed_links:
@@ -183,7 +198,7 @@ class Search:
             link, sent_us = extended, extended.end_us
             transmission_us = sent_us - departure_us
         arrival_us = round_up(sent_us + link.delay_us, self._slot_us)
-        if arrival_us < self.arrivals_us.get(receiver, NEVER_US):
+        if arrival_us < self.arrivals_us[receiver]:
             self.arrivals_us[receiver] = arrival_us
             self._hops[receiver] = (arrival_us, (link, departure_us, transmission_us))
             self._get_bucket(arrival_us).add(receiver)

@@ -178,18 +178,19 @@ class Network:
         context = self._context
         others = [other for other in self._plan.node_table.core_nodes if other != context.node]
         # With `byte_count` 0, a hop without a light time would take no slot.
-        routes = context.environment.router.find_routes(context.node, others, context.now_us, 1)
+        router = context.environment.router
+        arrivals_us = router.find_arrivals_us(context.node, others, context.now_us, 1)
         return sorted(
-            routes, key=lambda node: (routes[node].arrival_us, node not in preferred, node)
+            arrivals_us, key=lambda node: (arrivals_us[node], node not in preferred, node)
         )
 
     def find_unreachable(self, destinations: set[int]) -> set[int]:
         """Return the destinations whose messages are dropped, because the plan has no route in W."""
         context, remote = self._context, destinations - {self._context.node}
-        routes = context.environment.router.find_routes(
+        arrivals_us = context.environment.router.find_arrivals_us(
             context.node, remote, context.now_us, 0, horizon_us=context.timing.pass_window_us
         )
-        return remote.difference(routes)
+        return remote.difference(arrivals_us)
 
     def list_slow_satellites(self) -> tuple[int, ...]:
         now_us = self._context.now_us
