@@ -149,8 +149,8 @@ class RunRecords:
         A plan that needs a file is not exported again, because that file may have changed.
         """
         counts = self.info.get("planned_pass_counts")
-        keys = [*self.scenario["fleet"], *self.scenario["constellation"]]
-        if counts and any(key.endswith("path") for key in keys):
+        keys = [*self.scenario["fleet"], *self.scenario["constellation"], *self.scenario["links"]]
+        if counts and any(key.endswith(("path", "factory")) for key in keys):
             return list(map(float, Counter(counts).elements()))
         with tempfile.TemporaryDirectory() as temporary:
             path = Path(temporary, "plan.csv")

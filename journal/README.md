@@ -47,6 +47,8 @@ and a later one can supersede it. [The manual](../README.md#documentation) descr
 - [The clock](clock.md)
 - [The contact plan](contact-plan.md)
 - [Route search](routing.md)
+- [Shells and limited crosslinks](constellations.md)
+- [Rates that follow the geometry](link-rates.md)
 - [A table of nodes and roles](node-table.md)
 - [Mobility in shared time blocks](mobility-blocks.md)
 - [How far a generated move goes](move-distance.md)

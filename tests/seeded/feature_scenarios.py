@@ -4,6 +4,7 @@ import random
 from pathlib import Path
 
 from msgspec.structs import replace
+from tests.seeded.link_scenarios import add_rates, add_shells
 from tests.seeded.type_scenarios import add_sensor_types
 
 FIXMATCH = Path(__file__).parents[2] / "examples/fixmatch.py"
@@ -32,7 +33,7 @@ def hide_labels(seed, scenario):
 
 def add_features(feature_bits, seed, scenario):
     """`feature_bits` is the trial's seed over `TYPE_SEED_OFFSET`, and `seed` the remainder."""
-    for bit, add_feature in enumerate((add_sensor_types, hide_labels)):
+    for bit, add_feature in enumerate((add_sensor_types, hide_labels, add_shells, add_rates)):
         if feature_bits >> bit & 1:
             scenario = add_feature(seed, scenario)
     return scenario

@@ -55,6 +55,8 @@ FIRST_ROBUST_OFFSET = 240_000_000
 TYPE_SEED_OFFSET = 10_000_000_000
 # Likewise with unlabelled clips, and after both offsets with both (`feature_scenarios.py`).
 UNLABELLED_SEED_OFFSET = 2 * TYPE_SEED_OFFSET
+# Likewise for a trial on orbits, with shells and with `links.rate_factory` (`link_scenarios.py`).
+SHELL_SEED_OFFSET, RATE_SEED_OFFSET = 4 * TYPE_SEED_OFFSET, 8 * TYPE_SEED_OFFSET
 GROUND_TIME_FACTOR = 3  # A carried cycle takes several pass windows.
 FAULT_WINDOW_COUNT = 12  # faults begin within this many pass windows
 RECOVERY_WINDOW_COUNT = 80  # the contact plan continues for this many more

@@ -49,7 +49,7 @@ def _count_satellites(scenario: Scenario) -> int:
         if settings.kind == "tle":
             return build_orbits(settings).satellite_count
         if settings.kind != "contact_plan":
-            return settings.satellite_count
+            return settings.count_satellites()
         plan = read_plan(Path(str(settings.path)), str(settings.format), settings.get_start_utc())
     if numbers := [node.number for node in plan.nodes if node.tier == "satellite"]:
         return max(numbers) + 1

@@ -24,6 +24,7 @@ from orbitsplit.contacts import graph
 from orbitsplit.contacts.blocks import BLOCK_US, Block, BlockStore, retain_entry
 from orbitsplit.contacts.core_schedule import CoreSchedule
 from orbitsplit.contacts.file_source import load_table_source
+from orbitsplit.contacts.rated_source import RatedSource
 from orbitsplit.contacts.rows import (
     CONTACT_DTYPE,
     Contact,
@@ -42,8 +43,10 @@ from orbitsplit.contacts.rows import (
     select_rows,
 )
 from orbitsplit.contacts.sources import (
+    LOOKAROUND_S,
     MAX_PASS_WINDOW_US,
     AlwaysConnectedSource,
+    ContactSource,
     OrbitSource,
     TableSource,
 )
@@ -91,7 +94,9 @@ class ContactPlan(InlineAttributes):
         pass_durations_us: Sequence[int] | IntArray = (),
         is_onboard: bool = False,
         has_split_core: bool = False,
+        unrated_blocks: BlockStore | None = None,
     ) -> None:
+        """`unrated_blocks` has the contacts that `links.rate_factory` has divided into rows."""
         self.blocks = blocks
         self.is_onboard = is_onboard  # Each relay flies on a satellite.
         node_table = blocks.source.node_table
@@ -112,6 +117,10 @@ class ContactPlan(InlineAttributes):
         source = blocks.source
         source = source.source if isinstance(source, AlwaysConnectedSource) else source
         self._table = source if isinstance(source, TableSource) else None
+        self._unrated_blocks = unrated_blocks
+        self._has_adjacent_rows = self._table is not None or unrated_blocks is not None
+        # By link, the last result of `_join_rated_rows`, and the range of time in which it holds.
+        self._rated_passes: dict[tuple[int, int], tuple[int, int, Contact | None]] = {}
         self._joined_passes = (
             _index_joined_passes(self._table.contacts, self.node_table) if self._table else {}
         )
@@ -137,6 +146,8 @@ class ContactPlan(InlineAttributes):
         """Return a copy whose lookups at other times evict none of this plan's blocks."""
         plan = copy.copy(self)
         plan.blocks, plan._filled_passes = self.blocks.copy_blocks(), {}
+        if self._unrated_blocks:
+            plan._unrated_blocks, plan._rated_passes = self._unrated_blocks.copy_blocks(), {}
         return plan
 
     def get_end_us(self) -> int | None:
@@ -166,12 +177,15 @@ class ContactPlan(InlineAttributes):
         The blocks well before `now_us` are skipped, or leave the cache.
         """
         first_index = max(now_us // BLOCK_US - PAST_BLOCK_COUNT, 0)
-        prepared = self._prepared_indices
-        for index in range(prepared.start, min(first_index, prepared.stop)):
-            self.blocks.evict_block(index)
+        prepared, stores = self._prepared_indices, [self.blocks]
+        if self._unrated_blocks and self._has_contact_faults:
+            stores.append(self._unrated_blocks)
         stop_index = max(until_us // BLOCK_US + 1, prepared.stop)
-        for index in range(max(prepared.stop, first_index), stop_index):
-            self.blocks.get_block(index)
+        for blocks in stores:
+            for index in range(prepared.start, min(first_index, prepared.stop)):
+                blocks.evict_block(index)
+            for index in range(max(prepared.stop, first_index), stop_index):
+                blocks.get_block(index)
         self._prepared_indices = range(max(first_index, prepared.start), stop_index)
 
     def get_contact(self, source_node: int, destination_node: int, time_us: int) -> Contact | None:
@@ -184,8 +198,8 @@ class ContactPlan(InlineAttributes):
         return None
 
     def find_adjacent_contact(self, source: int, destination: int, end_us: int) -> Contact | None:
-        """Return the link's row of a plan file that starts exactly at `end_us`."""
-        if self._table is None:
+        """Return the link's row that starts exactly at `end_us`, where its rate changes."""
+        if not self._has_adjacent_rows:
             return None
         rows = self.blocks.get_block(end_us // BLOCK_US).list_link_contacts(source, destination)
         index = bisect.bisect_left(rows, end_us, key=lambda row: row.start_us)
@@ -199,7 +213,7 @@ class ContactPlan(InlineAttributes):
         return next((row for row in rows if row.start_us <= time_us < row.end_us), None)
 
     def extend_link(self, row: Contact) -> Contact:
-        """Return `row` with its next row, at the lower rate, if a plan file continues it."""
+        """Return `row` with its next row, at the lower rate, if the link has one."""
         following = self.find_adjacent_contact(row.source, row.destination, row.end_us)
         if following is None:
             return row
@@ -210,7 +224,7 @@ class ContactPlan(InlineAttributes):
     ) -> Contact | None:
         """Return the ground contact that is open at `time_us`, as `extend_to_pass` extends it."""
         row = self.get_contact(source, destination, time_us)
-        if row is None or self._table is None:  # Only a plan file divides a pass into rows.
+        if row is None or not self._has_adjacent_rows:
             return row
         return self.extend_to_pass(row, time_us, byte_count)
 
@@ -219,7 +233,9 @@ class ContactPlan(InlineAttributes):
 
         `kbit_s` is the mean from `time_us` until `byte_count` bytes have crossed or the pass ends.
         """
-        joined = self._table and self.find_joined_pass(row.source, row.destination, time_us)
+        joined = self._has_adjacent_rows and self.find_joined_pass(
+            row.source, row.destination, time_us
+        )
         if not joined:
             return row
         kbit_s = self._compute_mean_kbit_s(row, time_us, byte_count)
@@ -228,7 +244,11 @@ class ContactPlan(InlineAttributes):
         )
 
     def find_joined_pass(self, source: int, destination: int, time_us: int) -> Contact | None:
-        """Return the ground link's pass at `time_us`, if it has several rows in a plan file."""
+        """Return the ground link's pass at `time_us`, if it has several rows."""
+        if self._unrated_blocks:
+            start_us, end_us, joined = self._rated_passes.get((source, destination), (0, 0, None))
+            is_known = start_us <= time_us < end_us
+            return joined if is_known else self._join_rated_rows(source, destination, time_us)
         by_link = (
             self._get_filled_passes(time_us) if self._has_filled_table else self._joined_passes
         )
@@ -237,6 +257,26 @@ class ContactPlan(InlineAttributes):
             if index < len(passes) and passes[index].start_us <= time_us:
                 return passes[index]
         return None
+
+    def _join_rated_rows(self, source: int, destination: int, time_us: int) -> Contact | None:
+        """A very long pass is followed only for `LOOKAROUND_S` beyond the block of `time_us`."""
+        if (row := _find_row(self.blocks, source, destination, time_us)) is None:
+            return None
+        block_us, margin_us = time_us // BLOCK_US * BLOCK_US, LOOKAROUND_S * SECOND_US
+        first = last = row
+        while first.start_us > max(block_us - margin_us, 0):
+            previous = _find_row(self.blocks, source, destination, first.start_us - 1)
+            if previous is None or previous.end_us != first.start_us:
+                break
+            first = previous
+        while last.end_us < block_us + BLOCK_US + margin_us and (
+            following := self.find_adjacent_contact(source, destination, last.end_us)
+        ):
+            last = following
+        joined = None if first is last else replace(first, end_us=last.end_us)
+        range_us = (max(first.start_us, block_us), min(last.end_us, block_us + BLOCK_US))
+        self._rated_passes[source, destination] = (*range_us, joined)
+        return joined
 
     def _get_filled_passes(self, time_us: int) -> PassesByLink:
         index = time_us // BLOCK_US
@@ -270,7 +310,7 @@ class ContactPlan(InlineAttributes):
     def list_relay_passes(self, relay: int, time_us: int, byte_count: int) -> list[Contact]:
         """Return `list_relay_contacts`, as `extend_to_pass` extends them."""
         rows = self.list_relay_contacts(relay, time_us)
-        if self._table is None:
+        if not self._has_adjacent_rows:
             return rows
         return [self.extend_to_pass(row, time_us, byte_count) for row in rows]
 
@@ -370,10 +410,25 @@ class ContactPlan(InlineAttributes):
             satellite in chain and len(chain.intersection(others)) >= 2 for chain in self._chains
         )
 
-    def get_real_end_us(self, contact: Contact) -> int:
-        """Return when the contact really closes: its start if it never opens."""
+    def get_real_end_us(self, row: Contact, time_us: int = 0) -> int:
+        """Return when `row`, of the block at `time_us`, really closes: its start if it never opens.
+
+        The rows of `links.rate_factory` share the fault of the contact that they divide.
+        """
         if not self._has_contact_faults:
-            return contact.end_us
+            return row.end_us
+        if self._unrated_blocks:
+            link, time_us = (row.source, row.destination), max(time_us, row.start_us)
+            if contact := _find_row(self._unrated_blocks, *link, time_us):
+                end_us = self._draw_end_us(contact)
+                return (
+                    row.end_us
+                    if end_us == contact.end_us
+                    else min(max(end_us, row.start_us), row.end_us)
+                )
+        return self._draw_end_us(row)
+
+    def _draw_end_us(self, contact: Contact) -> int:
         source, destination, start_us = contact.source, contact.destination, contact.start_us
         failure_draw, early_draw, time_draw = _draw_contact_faults(
             self._failure_key, min(source, destination), max(source, destination), start_us
@@ -393,7 +448,7 @@ class ContactPlan(InlineAttributes):
         """
         if not self._has_contact_faults:
             return row.end_us
-        return min(self.get_real_end_us(row), round_up(time_us + 1, BLOCK_US))
+        return min(self.get_real_end_us(row, time_us), round_up(time_us + 1, BLOCK_US))
 
     def iterate_contacts(self, until_us: int, *, real: bool = False) -> Iterator[Rows]:
         """Yield, in batches of `CONTACT_DTYPE` rows, each contact that starts by `until_us`.
@@ -415,7 +470,9 @@ class ContactPlan(InlineAttributes):
         contacts = select_rows(contacts, contacts["start_us"] <= until_us)
         has_faults = real and self._has_contact_faults
         if has_faults:
-            contacts["end_us"] = [self.get_real_end_us(Contact(*r)) for r in contacts.tolist()]
+            contacts["end_us"] = [
+                self.get_real_end_us(Contact(*fields), start_us) for fields in contacts.tolist()
+            ]
         # The part of a contact before this block was described by the preceding blocks.
         contacts["start_us"] = contacts["start_us"].clip(min=start_us)
         contacts = select_rows(contacts, contacts["start_us"] < contacts["end_us"])
@@ -493,19 +550,22 @@ class ContactPlan(InlineAttributes):
 
     def find_slowest_carrier_kbit_s(self, links: Links) -> float:
         """Return the lowest rate on which a carrier forwards bundles."""
+        node_table, kbit_s = self.node_table, links.terrestrial_kbit_s
+        batches = [self._table.contacts] if self._table else []
         if self._table is None:
-            crosslink_kbit_s = (
-                math.inf if links.crosslink_topology == "none" else links.crosslink_kbit_s
-            )
-            station_kbit_s = links.station_downlink_kbit_s if self.node_table.stations else math.inf
-            if self.core_schedule and self.node_table.stations:  # Bundles also go up from them.
-                station_kbit_s = min(station_kbit_s, links.station_uplink_kbit_s)
-            return min(station_kbit_s, crosslink_kbit_s, links.terrestrial_kbit_s)
-        rows, node_table = self._table.contacts, self.node_table
-        is_upward = node_table.is_forwarder(rows["source"]) & node_table.is_router(
-            rows["destination"]
-        )
-        return float(rows["kbit_s"][is_upward].min(initial=links.terrestrial_kbit_s))
+            if links.crosslink_topology != "none":
+                kbit_s = min(kbit_s, links.crosslink_kbit_s)
+            if node_table.stations:
+                kbit_s = min(kbit_s, links.station_downlink_kbit_s)
+            if self.core_schedule and node_table.stations:  # Bundles also go up from them.
+                kbit_s = min(kbit_s, links.station_uplink_kbit_s)
+        if self._unrated_blocks:
+            batches = [self.blocks.get_block(i).contacts for i in range(MIN_WINDOW_BLOCK_COUNT)]
+        for rows in batches:
+            is_upward = node_table.is_forwarder(rows["source"])
+            is_upward &= node_table.is_router(rows["destination"])
+            kbit_s = float(rows["kbit_s"][is_upward].min(initial=kbit_s))
+        return kbit_s
 
     def _find_hop_diameter(self) -> int:
         """Return the initial hop diameter, unless a plan file has a much larger one later."""
@@ -543,6 +603,12 @@ class ContactPlan(InlineAttributes):
         return select_overlapping(crosslinks, time_us, time_us + 1)
 
 
+def _find_row(blocks: BlockStore, source: int, destination: int, time_us: int) -> Contact | None:
+    rows = blocks.get_block(time_us // BLOCK_US).list_link_contacts(source, destination)
+    index = bisect.bisect_right(rows, time_us, key=attrgetter("end_us"))
+    return rows[index] if index < len(rows) and rows[index].start_us <= time_us else None
+
+
 @functools.lru_cache(maxsize=4096)
 def _draw_contact_faults(key: bytes, lower: int, higher: int, start_us: int) -> tuple[int, ...]:
     """Return three uniform values below `DRAW_LIMIT`, which both directions of a contact share."""
@@ -569,8 +635,13 @@ def build_contact_plan(
     """Build the scenario's plan. Jobs that share `cache_directory` share computed blocks."""
     links, stations = scenario.links, load_stations(scenario)
     is_table = scenario.constellation.kind == "contact_plan"
-    source = (load_table_source if is_table else OrbitSource)(scenario, relays, stations)
-    blocks = BlockStore(source, relays.region_index, cache_directory)
+    source: ContactSource = (load_table_source if is_table else OrbitSource)(
+        scenario, relays, stations
+    )
+    blocks, unrated_blocks = BlockStore(source, relays.region_index, cache_directory), None
+    if links.rate_factory and isinstance(source, OrbitSource):
+        source, unrated_blocks = RatedSource(source, scenario, relays, stations), blocks
+        blocks = BlockStore(source, relays.region_index, cache_directory)
     is_onboard = scenario.fleet.is_onboard()
     durations_us = _list_pass_durations(blocks, is_onboard)
     if len(durations_us) == 0 and not links.always_connected:
@@ -578,7 +649,8 @@ def build_contact_plan(
     window_us = round(np.median(durations_us)) if len(durations_us) else FALLBACK_PASS_WINDOW_US
     window_us = min(window_us, MAX_PASS_WINDOW_US)
     if links.always_connected:
-        filled_source = AlwaysConnectedSource(source, relays, window_us, is_table)
+        joins_rows = not isinstance(source, OrbitSource)
+        filled_source = AlwaysConnectedSource(source, relays, window_us, joins_rows)
         blocks = BlockStore(filled_source, relays.region_index, cache_directory)
     return ContactPlan(
         blocks,
@@ -589,6 +661,7 @@ def build_contact_plan(
         durations_us if len(durations_us) else [window_us],
         is_onboard,
         not source.node_table.has_ground_core and is_split(blocks, window_us),
+        unrated_blocks,
     )
 
 
@@ -603,8 +676,13 @@ def _list_pass_durations(blocks: BlockStore, is_onboard: bool) -> IntArray:
         batches, region_pass_count = [], 0
         for index in range(MAX_WINDOW_BLOCK_COUNT):
             block = blocks.get_block(index)
+            start_us, end_us = index * BLOCK_US, (index + 1) * BLOCK_US
             uplinks = select_passes(block.contacts, source.node_table, is_onboard)
-            batches.append(select_rows(uplinks, uplinks["start_us"] >= index * BLOCK_US))
+            if isinstance(source, RatedSource):  # A block lacks its passes' rows of other hours.
+                compute = source.compute_contacts if is_onboard else source.compute_ground_contacts
+                uplinks = select_passes(compute(start_us, end_us), source.node_table, is_onboard)
+                uplinks = select_overlapping(join_adjacent(uplinks), start_us, end_us)
+            batches.append(select_rows(uplinks, uplinks["start_us"] >= start_us))
             region_pass_count += len(batches[-1] if is_onboard else block.region_pass_rows)
             is_last = index + 1 >= MIN_WINDOW_BLOCK_COUNT
             if region_pass_count >= (1 if is_last else SUFFICIENT_REGION_PASS_COUNT):
@@ -637,6 +715,10 @@ def _explain_missing_passes(scenario: Scenario, relays: Relays) -> str:
         else f"inclination_deg = {settings.inclination_deg:g}, "
         f"altitude_km = {settings.altitude_km:g}"
     )
+    if settings.shells:
+        orbit_keys = f"{len(settings.shells)} constellation.shells"
+    if scenario.links.rate_factory:
+        orbit_keys += ", a rate above 0 from links.rate_factory"
     return (
         f"no relay ever sees a satellite: the first {MAX_WINDOW_BLOCK_COUNT} hours have no pass of "
         f"at least constellation.min_pass_s = {settings.min_pass_s:g} above min_elevation_deg = "

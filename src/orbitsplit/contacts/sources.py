@@ -12,7 +12,6 @@ from orbitsplit.contacts.onboard import create_local_contacts
 from orbitsplit.contacts.rows import (
     CONTACT_DTYPE,
     Rows,
-    compute_pair_keys,
     concatenate_contacts,
     create_rows,
     join_adjacent,
@@ -28,6 +27,7 @@ from orbitsplit.errors import InputError
 from orbitsplit.fleet.geodesy import FloatArray, IntArray
 from orbitsplit.fleet.relays import Relays
 from orbitsplit.orbits.constellation import build_orbits, list_grid_pairs
+from orbitsplit.orbits.terminals import EPOCH_S, TerminalSchedule
 from orbitsplit.orbits.visibility import (
     SHORT_PASS_STEP_S,
     STEP_S,
@@ -35,6 +35,7 @@ from orbitsplit.orbits.visibility import (
     compute_horizon_angle,
     find_crosslinks,
     find_passes,
+    intersect_intervals,
 )
 from orbitsplit.records.node_table import NodeTable
 from orbitsplit.scenario import Scenario
@@ -95,16 +96,25 @@ class OrbitSource:
             if settings.kind == "tle":
                 raise InputError(
                     f'links.crosslink_topology = "{topology}" needs the planes of a Walker '
-                    'constellation; use "range" with constellation.kind = "tle"'
+                    'constellation; with constellation.kind = "tle", use "range" and '
+                    "links.max_crosslink_count"
                 )
             self._pairs = list_grid_pairs(settings, links_planes=topology == "grid")
         with scenario.runtime.use_reader_rules():
-            self._orbits = orbits = build_orbits(settings)
+            self.orbits = orbits = build_orbits(settings)
         self.node_table = relays.create_node_table(
             orbits.satellite_count, len(stations), scenario.round.aggregator_site == "ground"
         )
         searched_count = 0 if self._is_onboard else relays.count
-        _check_pair_count(orbits.satellite_count, searched_count, self._pairs is None)
+        terminal_count = links.max_crosslink_count if topology == "range" else 0
+        _check_pair_count(orbits.satellite_count, searched_count, terminal_count)
+        self._terminals, shell_sizes = None, [shell.satellite_count for shell in settings.shells]
+        if terminal_count:
+            self._pairs = np.empty((2, 0), np.int64)
+            self._terminals = TerminalSchedule(orbits, terminal_count, links.crosslink_range_km)
+        elif topology == "grid" and len(shell_sizes) > 1:
+            shell_index = np.repeat(np.arange(len(shell_sizes)), shell_sizes)
+            self._terminals = TerminalSchedule(orbits, 1, links.crosslink_range_km, shell_index)
         self.plane_index = orbits.plane_index
         period_s = DAY_S / np.array([element.revolutions_per_day for element in orbits.elements])
 
@@ -135,20 +145,20 @@ class OrbitSource:
             *relays.motion.iterate_arrays(),
             *(station_settings if stations else ()),
             *((scenario.fleet.relay_site,) if self._is_onboard else ()),
+            *((terminal_count, shell_sizes) if self._terminals else ()),
         )
 
     def compute_contacts(self, start_us: int, end_us: int) -> Rows:
         ground_contacts = self.compute_ground_contacts(start_us, end_us)
-        crosslinks = find_crosslinks(
-            self._orbits,
-            self._pairs,
-            self._links.crosslink_range_km,
-            *_widen_range(start_us, end_us, LOOKAROUND_S),
-        )
-        rate = self._links.crosslink_kbit_s
-        parts = [ground_contacts, *_create_both_directions(crosslinks, rate, rate)]
+        range_s, links = _widen_range(start_us, end_us, LOOKAROUND_S), self._links
+        crosslinks = [find_crosslinks(self.orbits, self._pairs, links.crosslink_range_km, *range_s)]
+        if self._terminals:
+            crosslinks.append(self._terminals.find_crosslinks(*range_s))
+        parts, rate = [ground_contacts], links.crosslink_kbit_s
+        for intervals in crosslinks:
+            parts += _create_both_directions(intervals, rate, rate)
         if self.node_table.stations:
-            parts += self._compute_station_contacts(*_widen_range(start_us, end_us, LOOKAROUND_S))
+            parts += self._compute_station_contacts(*range_s)
         return concatenate_contacts(parts)
 
     def _compute_station_contacts(self, start_s: int, end_s: int) -> list[Rows]:
@@ -171,11 +181,11 @@ class OrbitSource:
         range_s = _widen_range(start_us, end_us, self._pass_lookaround_s)
         step_s = STEP_S if settings.min_pass_s >= STEP_S else SHORT_PASS_STEP_S
         passes = find_passes(
-            self._orbits, relays.motion, settings.min_elevation_deg, *range_s, step_s
+            self.orbits, relays.motion, settings.min_elevation_deg, *range_s, step_s
         )
         flights = relays.motion.list_flights(*range_s)
         if flights is not None:
-            passes = _intersect_flights(passes, *flights)
+            passes = intersect_intervals(passes, passes.first, *flights)
         passes = passes.select_entries(passes.end_s - passes.start_s >= settings.min_pass_s)
         return concatenate_contacts(
             _create_both_directions(
@@ -186,13 +196,21 @@ class OrbitSource:
         )
 
 
-def _check_pair_count(satellite_count: int, relay_count: int, links_all_pairs: bool) -> None:
-    pair_count = satellite_count * relay_count + links_all_pairs * math.comb(satellite_count, 2)
+def _check_pair_count(satellite_count: int, relay_count: int, terminal_count: int | None) -> None:
+    """`terminal_count` is None if all satellites in range are linked, and 0 with fixed pairs."""
+    crosslink_count = math.comb(satellite_count, 2)
+    if terminal_count is not None:  # Each epoch of a block's range can have other pairs.
+        epoch_count = 4 * LOOKAROUND_S // EPOCH_S
+        crosslink_count = min(crosslink_count, satellite_count * terminal_count * epoch_count // 2)
+    pair_count = satellite_count * relay_count + crosslink_count
     if pair_count > MAX_PAIR_COUNT:
+        remedy = (
+            '. A low links.max_crosslink_count, or links.crosslink_topology = "grid", forms fewer'
+        )
         raise InputError(
             f"{satellite_count:,} satellites and {relay_count:,} relays form {pair_count:,} pairs "
             f"that can have contacts; the limit is {MAX_PAIR_COUNT:,}"
-            + ('. links.crosslink_topology = "grid" forms fewer' if links_all_pairs else "")
+            + (remedy if crosslink_count else "")
         )
 
 
@@ -277,7 +295,7 @@ class AlwaysConnectedSource:
                     create_rows(CONTACT_DTYPE, *pair, *times_us, kbit_s[has_gap], FILLER_DELAY_US)
                 )
         fillers = concatenate_contacts(parts)
-        if isinstance(self.source, TableSource):
+        if self._joins_rows:
             fillers = subtract_contacts(fillers, self._select_unlike_fillers(contacts))
         return merge_overlapping(concatenate_contacts([contacts, fillers]))
 
@@ -295,23 +313,6 @@ class AlwaysConnectedSource:
 
 def _widen_range(start_us: int, end_us: int, lookaround_s: int) -> tuple[int, int]:
     return max(0, start_us // SECOND_US - lookaround_s), -(-end_us // SECOND_US) + lookaround_s
-
-
-def _intersect_flights(
-    passes: Intervals, relays: IntArray, takeoff_s: IntArray, landing_s: IntArray
-) -> Intervals:
-    """Return the parts of `passes` that lie within their relay's flights."""
-    start_keys = compute_pair_keys(passes.first, passes.start_s)
-    end_keys = compute_pair_keys(passes.first, passes.end_s)
-    first_flight = np.searchsorted(compute_pair_keys(relays, landing_s), start_keys, side="right")
-    counts = np.searchsorted(compute_pair_keys(relays, takeoff_s), end_keys) - first_flight
-    rows = np.repeat(np.arange(len(counts)), counts)
-    flights = first_flight[rows] + np.arange(len(rows)) - (np.cumsum(counts) - counts)[rows]
-    parts = passes.select_entries(rows)
-    return parts._replace(
-        start_s=np.maximum(parts.start_s, takeoff_s[flights]),
-        end_s=np.minimum(parts.end_s, landing_s[flights]),
-    )
 
 
 def _create_both_directions(

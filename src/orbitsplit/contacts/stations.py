@@ -18,7 +18,7 @@ from orbitsplit.contacts.rows import (
     select_rows,
 )
 from orbitsplit.fleet.geodesy import IntArray
-from orbitsplit.fleet.motion import Motion
+from orbitsplit.fleet.stations import create_station_motion
 from orbitsplit.orbits.constellation import Orbits
 from orbitsplit.orbits.visibility import SHORT_PASS_STEP_S, STEP_S, Intervals, find_passes
 from orbitsplit.records.node_table import NodeTable
@@ -146,10 +146,7 @@ class StationPasses:
 
     def _find_passes(self, index: int, start_s: int, end_s: int) -> Intervals:
         station = self._stations[index]
-        position = (station.latitude_deg, station.longitude_deg, station.altitude_m)
-        latitude_deg, longitude_deg, altitude_m = np.array(position, np.float64)[:, None]
-        zeros = np.zeros(1)
-        motion = Motion(latitude_deg, longitude_deg, altitude_m, *(zeros,) * 5, trajectories={})
+        motion = create_station_motion([station])
         step_s = STEP_S if station.min_pass_s >= STEP_S else SHORT_PASS_STEP_S
         passes = find_passes(
             self._orbits, motion, station.min_elevation_deg, start_s, end_s, step_s

@@ -1,11 +1,14 @@
 """The ground stations of a scenario, from `ground.stations` or `ground.stations_path`."""
 
 import math
+from collections.abc import Sequence
 from pathlib import Path
 
 import msgspec
+import numpy as np
 
 from orbitsplit.errors import InputError
+from orbitsplit.fleet.motion import Motion
 from orbitsplit.scenario import Scenario
 from orbitsplit.scenario.sections.ground import MAX_STATION_COUNT, Station
 from orbitsplit.tables.names import normalize_name
@@ -56,3 +59,10 @@ def _convert_row(path: Path, table: Table, row: int) -> Station:
                 f"{path}, line {table.get_line(row)}: {column} = {value:g}: {cause.lower()}"
             ) from error
     return msgspec.convert(values, Station)
+
+
+def create_station_motion(stations: Sequence[Station]) -> Motion:
+    positions = [(item.latitude_deg, item.longitude_deg, item.altitude_m) for item in stations]
+    latitude_deg, longitude_deg, altitude_m = np.array(positions, np.float64).reshape(-1, 3).T
+    zeros = np.zeros(len(stations))
+    return Motion(latitude_deg, longitude_deg, altitude_m, *(zeros,) * 5, trajectories={})

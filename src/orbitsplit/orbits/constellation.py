@@ -15,7 +15,12 @@ from sgp4.propagation import gstime
 from orbitsplit.errors import InputError
 from orbitsplit.fleet.geodesy import ECCENTRICITY_SQUARED, FloatArray, IntArray
 from orbitsplit.orbits.elements import Elements, compute_julian_date, read_elements
-from orbitsplit.scenario.sections.world import MAX_SATELLITE_COUNT, REPLICA_COUNT, Constellation
+from orbitsplit.scenario.sections.world import (
+    MAX_SATELLITE_COUNT,
+    REPLICA_COUNT,
+    Constellation,
+    Shell,
+)
 from orbitsplit.units import DAY_S
 
 EARTH_ROTATION_RAD_S = 7.292115855e-5
@@ -176,9 +181,7 @@ class Orbits:
 def build_orbits(settings: Constellation) -> Orbits:
     """Build the orbits of a constellation whose kind is not `contact_plan`."""
     if settings.path is None:
-        plane_size = settings.satellite_count // settings.plane_count
-        plane_index = np.arange(settings.satellite_count) // plane_size
-        return Orbits(_generate_walker_elements(settings), plane_index, settings.get_start_utc())
+        return _build_walker_orbits(settings.list_shells(), settings.get_start_utc())
     path, start_utc = Path(settings.path), settings.get_start_utc()
     elements = read_elements(path)
     if not REPLICA_COUNT <= len(elements) <= MAX_SATELLITE_COUNT:
@@ -196,21 +199,29 @@ def build_orbits(settings: Constellation) -> Orbits:
 
 
 def list_grid_pairs(settings: Constellation, links_planes: bool = True) -> IntArray:
-    """Return the pairs of `links.crosslink_topology = "grid"`, of shape (2, pair).
+    """Return the pairs within the shells of `links.crosslink_topology = "grid"`, of shape (2, pair).
 
     Each satellite links to the next in its plane, and to the nearest in phase in the next plane.
     The seam of a star has no links, because its two planes move in opposite directions.
     Without `links_planes`, the pairs are those of `"intra_plane"`.
     """
-    plane_count = settings.plane_count
-    plane_size = settings.satellite_count // plane_count
-    satellites = np.arange(settings.satellite_count)
+    parts, first_satellite = [], 0
+    for shell in settings.list_shells():
+        parts.append(first_satellite + _list_shell_pairs(shell, links_planes))
+        first_satellite += shell.satellite_count
+    return np.concatenate(parts, axis=1)
+
+
+def _list_shell_pairs(shell: Shell, links_planes: bool) -> IntArray:
+    plane_count = shell.plane_count
+    plane_size = shell.satellite_count // plane_count
+    satellites = np.arange(shell.satellite_count)
     plane, index_in_plane = np.divmod(satellites, plane_size)
     next_plane = (plane + 1) % plane_count
-    shift = np.floor(settings.phasing * (plane - next_plane) / plane_count + 0.5).astype(np.int64)
+    shift = np.floor(shell.phasing * (plane - next_plane) / plane_count + 0.5).astype(np.int64)
     fore = plane * plane_size + (index_in_plane + 1) % plane_size
     adjacent = next_plane * plane_size + (index_in_plane + shift) % plane_size
-    if settings.kind == "walker_star" or plane_count <= 2:
+    if shell.kind == "walker_star" or plane_count <= 2:
         adjacent = np.where(next_plane == 0, satellites, adjacent)
     if not links_planes:
         adjacent = satellites
@@ -218,29 +229,39 @@ def list_grid_pairs(settings: Constellation, links_planes: bool = True) -> IntAr
     return np.unique(pairs[:, pairs[0] != pairs[1]], axis=1)
 
 
-def _generate_walker_elements(settings: Constellation) -> list[Elements]:
-    start_utc = settings.get_start_utc()
-    plane_size = settings.satellite_count // settings.plane_count
-    span_deg = 180 if settings.kind == "walker_star" else 360
+def _build_walker_orbits(shells: Sequence[Shell], start_utc: datetime.datetime) -> Orbits:
+    elements: list[Elements] = []
+    plane_sizes = []
+    for shell in shells:
+        elements += _generate_walker_elements(shell, start_utc, len(elements))
+        plane_sizes += [shell.satellite_count // shell.plane_count] * shell.plane_count
+    return Orbits(elements, np.repeat(np.arange(len(plane_sizes)), plane_sizes), start_utc)
+
+
+def _generate_walker_elements(
+    shell: Shell, start_utc: datetime.datetime, first_satellite: int
+) -> list[Elements]:
+    plane_size = shell.satellite_count // shell.plane_count
+    span_deg = 180 if shell.kind == "walker_star" else 360
     sidereal_deg = math.degrees(gstime(sum(compute_julian_date(start_utc))))
-    first_node_deg = sidereal_deg + (settings.first_node_longitude_deg or 0)
-    radius_km = wgs72.radiusearthkm + settings.altitude_km
+    first_node_deg = sidereal_deg + (shell.first_node_longitude_deg or 0)
+    radius_km = wgs72.radiusearthkm + shell.altitude_km
     revolutions_per_day = math.sqrt(wgs72.mu / radius_km**3) * DAY_S / math.tau
-    phase_deg = 360 * (settings.phasing % settings.satellite_count) / settings.satellite_count
+    phase_deg = 360 * (shell.phasing % shell.satellite_count) / shell.satellite_count
     return [
         Elements(
-            origin=f"satellite-{plane * plane_size + index_in_plane}",
+            origin=f"satellite-{first_satellite + plane * plane_size + index_in_plane}",
             catalog_number=0,
             epoch=start_utc,
             revolutions_per_day=revolutions_per_day,
             eccentricity=0.0,
-            inclination_deg=settings.inclination_deg,
-            ascending_node_deg=(first_node_deg + span_deg * plane / settings.plane_count) % 360,
+            inclination_deg=shell.inclination_deg,
+            ascending_node_deg=(first_node_deg + span_deg * plane / shell.plane_count) % 360,
             perigee_argument_deg=0.0,
             mean_anomaly_deg=(360 * index_in_plane / plane_size + phase_deg * plane) % 360,
             drag_term=0.0,
         )
-        for plane in range(settings.plane_count)
+        for plane in range(shell.plane_count)
         for index_in_plane in range(plane_size)
     ]
 

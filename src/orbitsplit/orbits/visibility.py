@@ -64,7 +64,7 @@ def find_passes(
     Relays are grouped into cells of fixed size, and a cell's relays are tested only against the
     samples in which a satellite is near the cell. So the cost follows the number of passes.
     """
-    times_s = _list_sample_times(start_s, end_s, step_s)
+    times_s = list_sample_times(start_s, end_s, step_s)
     satellite_km = orbits.sample_positions_km(times_s, step_s)
     direction = satellite_km / np.sqrt(_dot(satellite_km, satellite_km)).clip(min=1)
     horizon_angle = compute_horizon_angle(orbits.apogee_radius_km * 1.005, min_elevation_deg)
@@ -111,11 +111,9 @@ def find_crosslinks(
     """Return the (satellite, satellite) intervals of `pairs`, or of all pairs if it is None."""
     if pairs is not None and not pairs.size:
         return _join_parts([], start_s, end_s)
-    times_s = _list_sample_times(start_s, end_s, STEP_S)
+    times_s = list_sample_times(start_s, end_s, STEP_S)
     position_km = orbits.sample_positions_km(times_s, STEP_S)
-    # A segment clears a sphere exactly when it is shorter than its ends' two tangents together.
-    clearance_km = EQUATORIAL_RADIUS_KM + CROSSLINK_CLEARANCE_KM
-    tangent_km = np.sqrt((_dot(position_km, position_km) - clearance_km**2).clip(min=0))
+    tangent_km = _compute_tangents_km(position_km)
     is_allowed = np.ones(len(times_s), dtype=bool)
     is_allowed[:PADDING] = is_allowed[-PADDING:] = False
     if pairs is None:
@@ -133,6 +131,47 @@ def find_crosslinks(
         )
         parts.append((first[rows], second[rows], *values))
     return _join_parts(parts, start_s, end_s)
+
+
+def select_visible_pairs(
+    position_km: FloatArray, pairs: IntArray, range_km: float, *, throughout: bool
+) -> IntArray:
+    """Return the `pairs` that can have a crosslink at every sample, or else at any of them."""
+    middle = position_km.shape[2] // 2
+    middle_km, reach_km = position_km[:, :, middle : middle + 1], range_km
+    if not throughout:
+        reach_km += 2 * math.sqrt(_dot(*[position_km - middle_km] * 2).max())
+    squared_km2 = _compute_squared_distances(np.ascontiguousarray(middle_km), *pairs)
+    first, second = pairs = pairs.compress(squared_km2[:, 0] < reach_km**2, axis=1)
+    tangent_km = _compute_tangents_km(position_km)
+    limit_km = (tangent_km[first] + tangent_km[second]).clip(max=range_km)
+    is_visible = _compute_squared_distances(position_km, first, second) < np.square(limit_km)
+    return pairs.compress(is_visible.all(axis=1) if throughout else is_visible.any(axis=1), axis=1)
+
+
+def intersect_intervals(
+    intervals: Intervals, keys: IntArray, span_keys: IntArray, starts_s: IntArray, ends_s: IntArray
+) -> Intervals:
+    """Return the parts of `intervals` within the spans of their key, which are sorted and disjoint."""
+    first_span = np.searchsorted(
+        (span_keys << 32) + ends_s, (keys << 32) + intervals.start_s, side="right"
+    )
+    stop_span = np.searchsorted((span_keys << 32) + starts_s, (keys << 32) + intervals.end_s)
+    counts = stop_span - first_span
+    rows = np.repeat(np.arange(len(counts)), counts)
+    spans = first_span[rows] + np.arange(len(rows)) - (np.cumsum(counts) - counts)[rows]
+    parts = intervals.select_entries(rows)
+    return parts._replace(
+        start_s=np.maximum(parts.start_s, starts_s[spans]),
+        end_s=np.minimum(parts.end_s, ends_s[spans]),
+    )
+
+
+def _compute_tangents_km(position_km: FloatArray) -> FloatArray:
+    """A segment clears a sphere exactly when it is shorter than its ends' two tangents together."""
+    clearance_km = EQUATORIAL_RADIUS_KM + CROSSLINK_CLEARANCE_KM
+    tangent_km: FloatArray = np.sqrt((_dot(position_km, position_km) - clearance_km**2).clip(min=0))
+    return tangent_km
 
 
 def _dot(left: FloatArray, right: FloatArray) -> FloatArray:
@@ -154,7 +193,7 @@ def _compute_squared_distances(
     return squared_km2
 
 
-def _list_sample_times(start_s: int, end_s: int, step_s: int) -> FloatArray:
+def list_sample_times(start_s: int, end_s: int, step_s: int) -> FloatArray:
     first, last = start_s // step_s - PADDING, -(-end_s // step_s) + PADDING
     return np.arange(first * step_s, last * step_s + 1, step_s, dtype=np.float64)
 

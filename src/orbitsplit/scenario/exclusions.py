@@ -410,13 +410,23 @@ def _list_link_exclusions(scenario: Scenario) -> Iterator[Exclusion]:
     if constellation.path is not None and not has_plane_target:
         yield Exclusion("constellation", "plane_count", "kind", True)
     walker_keys = "phasing altitude_km inclination_deg"
+    if constellation.shells:
+        names = f"kind path satellite_count plane_count {walker_keys}"
+        yield Exclusion("constellation", names, "shells")
+        if all(shell.first_node_longitude_deg is not None for shell in constellation.shells):
+            yield Exclusion("constellation", "first_node_longitude_deg", "shells")
+    if links.rate_factory is None:
+        yield Exclusion("links", "rate_interval_s", "rate_factory", True)
+    if links.crosslink_topology != "range":
+        yield Exclusion("links", "max_crosslink_count", "crosslink_topology")
     if constellation.first_node_longitude_deg:  # Earlier releases' resolved scenarios have 0.
         walker_keys += " first_node_longitude_deg"
     if constellation.kind == "tle":
         yield Exclusion("constellation", f"satellite_count {walker_keys}", "kind")
     if constellation.kind == "contact_plan":
         yield Exclusion("constellation", f"min_elevation_deg min_pass_s {walker_keys}", "kind")
-        yield Exclusion("links", "crosslink_range_km crosslink_topology", "constellation.kind")
+        names = "crosslink_range_km crosslink_topology max_crosslink_count rate_factory"
+        yield Exclusion("links", names, "constellation.kind")
         yield Exclusion("links", "crosslink_kbit_s", "constellation.kind", True)
         # The contacts that `always_connected` adds have these rates.
         rates = "" if links.always_connected else "relay_uplink_kbit_s relay_downlink_kbit_s"

@@ -22,12 +22,13 @@ def explain_insufficient_rate(
     """Return why the crosslinks are too slow for the promises, or None if they may suffice.
 
     The bound is empirical, and ignores the routes' lengths and the strategy's state.
-    `plan_kbit_s` is the fastest crosslink's rate in a contact plan from a file. `kept_byte_count`
+    `plan_kbit_s` is the fastest crosslink's rate in the contact plan. `kept_byte_count`
     is that of the payloads which a robust aggregation keeps.
     """
     is_from_file = scenario.constellation.kind == "contact_plan"
     is_on_ground = scenario.round.aggregator_site == "ground"
-    kbit_s = plan_kbit_s if is_from_file or is_on_ground else scenario.links.crosslink_kbit_s
+    is_planned = is_from_file or scenario.links.rate_factory
+    kbit_s = plan_kbit_s if is_planned or is_on_ground else scenario.links.crosslink_kbit_s
     byte_count = ROUND_STATE_SIZE_IN_VERSIONS * version_byte_count + kept_byte_count
     window_s = to_seconds(pass_window_us)
     single_kbit_s = byte_count / 125 / window_s
@@ -35,8 +36,9 @@ def explain_insufficient_rate(
     if kbit_s >= min_kbit_s or scenario.training.scheme == "central":
         return None
     setting = f"links.{'terrestrial' if is_on_ground else 'crosslink'}_kbit_s = {kbit_s:g} is"
-    if is_from_file and not is_on_ground:
-        setting = f"the crosslinks of constellation.path, of at most {kbit_s:g} kbit/s, are"
+    if is_planned and not is_on_ground:
+        key = "constellation.path" if is_from_file else "links.rate_factory"
+        setting = f"the crosslinks of {key}, of at most {kbit_s:g} kbit/s, are"
     kept = f", with every relay's payload for {scenario.strategy.aggregation}" * bool(
         kept_byte_count
     )

@@ -233,8 +233,8 @@ def _count_units(scenario: Scenario) -> dict[str, int]:
     counts = {"server": SERVER_COUNT}
     constellation, fleet = scenario.constellation, scenario.fleet
     if constellation.path is None:
-        counts["satellite"] = constellation.satellite_count
-        counts["plane"] = constellation.plane_count
+        counts["satellite"] = constellation.count_satellites()
+        counts["plane"] = sum(shell.plane_count for shell in constellation.list_shells())
     if fleet.relays_path is None and not fleet.is_onboard():
         counts["relay"] = sum(region.relay_count for region in fleet.regions)
         counts["sensor"] = sum(

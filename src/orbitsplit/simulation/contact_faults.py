@@ -26,7 +26,7 @@ class ContactFaultRecorder:
             self._next_block += 1
             for fields in select_rows(rows, node_table.is_satellite(rows["destination"])).tolist():
                 contact = Contact(*fields)
-                close_us = max(plan.get_real_end_us(contact), start_us)
+                close_us = max(plan.get_real_end_us(contact, start_us), start_us)
                 if close_us < (end_us := min(contact.end_us, start_us + BLOCK_US)):
                     link = contact.source, contact.destination
                     yield ContactFaultDrawn(now_us, close_us, end_us, *link, contact.kbit_s)

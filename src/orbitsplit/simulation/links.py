@@ -549,7 +549,7 @@ class SatelliteLinks(Links):
 
     def _log_failed_contact(self, time_us: int, contact: Contact) -> None:
         link = contact.source, contact.destination
-        close_us = self._world.plan.get_real_end_us(contact)
+        close_us = self._world.plan.get_real_end_us(contact, time_us)
         if close_us < contact.end_us and self._failed_ends_us.get(link) != contact.end_us:
             self._failed_ends_us[link] = contact.end_us
             self.log.append(ContactFailed(time_us, close_us, contact.end_us, *link, contact.kbit_s))

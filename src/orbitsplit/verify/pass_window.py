@@ -64,6 +64,8 @@ def _compute_planned_window_us(records: RunRecords) -> int:
     if counts:
         durations_s = np.repeat(list(map(float, counts)), list(counts.values()))
         return to_microseconds(float(np.median(durations_s)))
+    if scenario.links.rate_factory:
+        raise InputError("the plan needs the code of links.rate_factory")
     for key in list_input_files(scenario):
         if key.startswith(("fleet.", "constellation.")):
             raise InputError(f"the plan needs the file of {key}")

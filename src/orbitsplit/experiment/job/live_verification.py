@@ -28,7 +28,7 @@ VerdictRequest = Callable[[], Callable[[], bool]]
 def can_be_long(scenario: Scenario) -> bool:
     relay_count = sum(region.relay_count for region in scenario.fleet.regions)
     if scenario.fleet.is_onboard():
-        relay_count = scenario.constellation.satellite_count
+        relay_count = scenario.constellation.count_satellites()
     version_count = scenario.stop.max_versions
     if (max_time_s := scenario.stop.max_time_s) and scenario.round.has_timer():
         version_count = min(version_count, int(max_time_s / scenario.round.duration_s))

@@ -368,6 +368,7 @@ class Scheduler:
             or job.was_preempted
             or job.process_limit
             or scenario.before_fork
+            or scenario.links.rate_factory  # Any host can have to compute a block of the plan.
             or len(self.jobs) == 1
             or job.attempt_count >= MAX_SHARED_ATTEMPT_COUNT
             or not can_share_processes(size, self.process_limit, self.has_room_for_pool)

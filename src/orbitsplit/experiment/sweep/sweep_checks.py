@@ -80,6 +80,7 @@ class SweepChecks:
         planned_jobs = {
             (job.scenario.get_world_seed(), job.scenario.fleet, job.scenario.constellation): job
             for job in jobs
+            if job.scenario.links.rate_factory is None  # That task has no snapshot.
         }
         contact_tasks = [
             self._create_task("contacts", job)

@@ -9,6 +9,7 @@ from orbitsplit.scenario.sections.base import (
     Fraction,
     LossFraction,
     PositiveFloat,
+    PositiveInteger,
     Section,
 )
 
@@ -92,15 +93,31 @@ class Links(Section):
     crosslink_topology: Annotated[
         Literal["range", "grid", "intra_plane", "none"],
         Meta(
-            description="`range` links all satellites in range; `grid` links fore, aft and one in each adjacent plane; `intra_plane` only fore and aft. `none` needs [ground stations](ground.md)."
+            description="`range` links all satellites in range; `grid` links fore, aft, one in each adjacent plane and one in another shell; `intra_plane` only fore and aft. `none` needs [ground stations](ground.md)."
         ),
     ] = "range"
+    max_crosslink_count: Annotated[
+        PositiveInteger | None,
+        Meta(
+            description="With `range`, the most [simultaneous crosslinks](orbits.md#limited-crosslinks) of one satellite. Absent: no limit."
+        ),
+    ] = None
     station_uplink_kbit_s: Annotated[
         float, Meta(ge=MIN_KBIT_S, description="One ground station to one satellite.")
     ] = 1000.0
     station_downlink_kbit_s: Annotated[
         float, Meta(ge=MIN_KBIT_S, description="One satellite to one ground station.")
     ] = 10000.0
+    rate_factory: Annotated[
+        str | None,
+        Meta(
+            description="Returns the user's [rates by range and elevation](orbits.md#rates-that-follow-the-geometry)."
+        ),
+    ] = None
+    rate_arguments: Arguments = None
+    rate_interval_s: Annotated[
+        float, Meta(ge=1, le=1800, description="The longest time for which one such rate holds.")
+    ] = 30.0
     terrestrial_kbit_s: Annotated[
         float,
         Meta(ge=MIN_KBIT_S, description="Each link between stations and servers, each way."),

@@ -5,6 +5,7 @@ from collections import Counter
 from typing import Annotated, Literal
 
 from msgspec import Meta
+from msgspec.structs import replace
 
 from orbitsplit.scenario.sections.base import Section, convert_to_utc
 from orbitsplit.tables.names import normalize_name
@@ -158,6 +159,36 @@ class Fleet(Section):
         return self.relay_site == "satellite"
 
 
+class Shell(Section):
+    """One Walker constellation of several. Satellites and planes are numbered shell by shell."""
+
+    kind: Annotated[
+        Literal["walker_delta", "walker_star"],
+        Meta(description="The planes span 360 degrees (delta) or 180 (star)."),
+    ] = "walker_delta"
+    satellite_count: Annotated[
+        int, Meta(ge=1, le=MAX_SATELLITE_COUNT, description="Of this shell.")
+    ] = 80
+    plane_count: Annotated[int, Meta(ge=1, description="Must divide `satellite_count`.")] = 8
+    phasing: Annotated[int, Meta(ge=0, description="Walker's F.")] = 1
+    altitude_km: Annotated[float, Meta(ge=200, le=40000, description="Above the equator.")] = 580.0
+    inclination_deg: Annotated[float, Meta(ge=0, le=180, description="Of each plane.")] = 53.0
+    first_node_longitude_deg: Annotated[
+        Annotated[float, Meta(ge=-180, le=360)] | None,
+        Meta(description="Of the shell's first satellite. Absent: the constellation's."),
+    ] = None
+
+    def __post_init__(self) -> None:
+        _check_plane_count(self.plane_count, self.satellite_count)
+
+
+def _check_plane_count(plane_count: int, satellite_count: int) -> None:
+    if satellite_count % plane_count:
+        raise ValueError(
+            f"plane_count = {plane_count} does not divide satellite_count = {satellite_count}"
+        )
+
+
 class Constellation(Section):
     """The satellites, and when they are in contact."""
 
@@ -248,18 +279,27 @@ class Constellation(Section):
             description="Elements whose epoch is further from `start_utc` are an error.",
         ),
     ] = 30.0
+    shells: Annotated[
+        tuple[Shell, ...],
+        Meta(
+            description="Several [Walker shells](orbits.md#constellations), which replace `kind` "
+            "and the Walker keys above."
+        ),
+    ] = ()
 
     def __post_init__(self) -> None:
+        if self.shells and not REPLICA_COUNT <= self.count_satellites() <= MAX_SATELLITE_COUNT:
+            raise ValueError(
+                f"shells has satellite_count = {self.count_satellites()} in total; {REPLICA_COUNT} "
+                f"replicas need at least {REPLICA_COUNT}, and the limit is {MAX_SATELLITE_COUNT}"
+            )
         if self.satellite_count < REPLICA_COUNT:
             raise ValueError(
                 f"satellite_count = {self.satellite_count} is too few for {REPLICA_COUNT} replicas"
             )
         is_walker = self.kind in ("walker_delta", "walker_star")
-        if is_walker and self.satellite_count % self.plane_count:
-            raise ValueError(
-                f"plane_count = {self.plane_count} does not divide "
-                f"satellite_count = {self.satellite_count}"
-            )
+        if is_walker and not self.shells:
+            _check_plane_count(self.plane_count, self.satellite_count)
         if is_walker and self.path is not None:
             raise ValueError(
                 f'path = {self.path!r} needs kind = "tle" or "contact_plan", not {self.kind!r}'
@@ -272,6 +312,21 @@ class Constellation(Section):
             )
         if len(set(self.relay_nodes)) != len(self.relay_nodes):
             raise ValueError(f"relay_nodes = {list(self.relay_nodes)} repeats a node number")
+
+    def list_shells(self) -> list[Shell]:
+        """Return the shells of a Walker constellation, each with its orbital phase if one is set."""
+        if not self.shells:
+            return [Shell(**{name: getattr(self, name) for name in Shell.__struct_fields__})]
+        return [
+            replace(shell, first_node_longitude_deg=self.first_node_longitude_deg)
+            if shell.first_node_longitude_deg is None
+            else shell
+            for shell in self.shells
+        ]
+
+    def count_satellites(self) -> int:
+        """A file can have another number."""
+        return sum(shell.satellite_count for shell in self.shells) or self.satellite_count
 
     def get_start_utc(self) -> datetime.datetime:
         """Return `start_utc` in the UTC time zone."""
