@@ -12,7 +12,7 @@ from collections.abc import Callable
 from typing import Any
 
 
-def add_timer(owner: type, name: str, counters: "memoryview[float]") -> None:
+def add_timer(owner: object, name: str, counters: "memoryview[float]") -> None:
     method: Callable[..., Any] = getattr(owner, name)
 
     @functools.wraps(method)
@@ -26,6 +26,7 @@ def add_timer(owner: type, name: str, counters: "memoryview[float]") -> None:
 
 
 def install_timers() -> None:
+    from orbitsplit.learning.kernels import is_available, native
     from orbitsplit.learning.learner import Learner
     from orbitsplit.learning.training.rounds import RelayRound, SensorRounds
 
@@ -34,6 +35,8 @@ def install_timers() -> None:
     add_timer(SensorRounds, "start_fronts", counters)
     add_timer(SensorRounds, "step_fronts", counters)
     add_timer(RelayRound, "step_back", counters)
+    for name in ("serve_fronts", "run_back") if is_available() else ():
+        add_timer(native, name, counters)
     add_timer(Learner, "evaluate", counters)
 
 

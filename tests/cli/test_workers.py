@@ -87,16 +87,20 @@ def test_idle_worker_exits_with_its_child(
     ("statement", "expected_text"),
     [("os._exit(1)", "processes died while they trained"), ("1 / 0", "ZeroDivisionError")],
 )
-@pytest.mark.parametrize("method", ["SensorRounds.start_fronts", "RelayRound.step_back"])
+@pytest.mark.parametrize(
+    "method",
+    ["rounds.SensorRounds.start_fronts", "fused.native.serve_fronts", "fused.native.run_back"],
+)
 def test_round_that_always_fails_ends_the_job(
     start_command, tiny_scenario_path, tmp_path, method, statement, expected_text
 ):
     (tmp_path / "sitecustomize.py").write_text(
-        "import os\nfrom orbitsplit.learning.training import rounds\n"
-        f"rounds.{method} = lambda *arguments: {statement}\n"
+        "import os\nfrom orbitsplit.learning.training import fused, rounds\n"
+        f"{method} = lambda *arguments: {statement}\n"
     )
     command = start_command(
         *("run", tiny_scenario_path, "--output", tmp_path / "run", "--no-report"),
+        f"--set=runtime.shared_memory={'true' if 'native' in method else 'false'}",
         environment={"PYTHONPATH": str(tmp_path)},
     ).expect_exit(1)
     assert expected_text in command.stdout

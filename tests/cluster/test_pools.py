@@ -108,7 +108,9 @@ def test_machine_joins_a_running_job(cluster, scenario_path, version_gate, tmp_p
 
 OTHER_CPU = "import orbitsplit.backends.processes as p\np.read_cpu_name = lambda: 'other CPU'\n"
 NO_KERNELS = "import sys\nsys.modules['orbitsplit.learning.kernels._native'] = None\n"
-FAILING_ROUNDS = "import orbitsplit.backends.workers.halves as h\nh.compute_round = None\n"
+FAILING_ROUNDS = """import orbitsplit.backends.workers.halves as h
+h.compute_round = h.NativeRounds.compute_round = None
+"""
 
 
 @pytest.mark.parametrize(

@@ -17,6 +17,7 @@ from orbitsplit.backends.transport import Poller
 from orbitsplit.backends.workers.frames import RoundRequest, RoundResult, decode_request
 from orbitsplit.errors import create_job_error, describe_failure, is_caused_by_full_disk
 from orbitsplit.learning.learner import Learner, Update
+from orbitsplit.learning.training.native_rounds import NativeRounds, find_native_rounds
 from orbitsplit.learning.training.rounds import (
     SensorBuffers,
     compute_round,
@@ -96,24 +97,49 @@ class SplitHalves(JoinedHalves):
         poller.add_descriptor(self._stream.fileno(), lambda _: os._exit(1))
 
     def _compute_update(self, request: RoundRequest, file: bytes) -> Update:
-        learner, memory, buffers = self._open_round(request)
-        fronts = self._iterate_remote_fronts(request, memory)
+        learner = self._select_learner(request)
+        if rounds := _find_native_rounds(learner, request):
+            return self._compute_natively(rounds, learner, request, file)
+        copied, buffers = self._open_round(learner, request)
+        fronts = self._iterate_remote_fronts(request, copied)
         return compute_round(learner, file, request.plan, buffers, fronts)
+
+    def _compute_natively(
+        self, rounds: NativeRounds, learner: Learner, request: RoundRequest, file: bytes
+    ) -> Update:
+        plan, pipes = request.plan, self._pipes
+        memory = self._reserve_shared_memory(rounds.measure_memory(plan))
+        turn = _begin_filled_turn(_encode_request(request), 0)
+        record_step()
+        try:
+            if update := rounds.compute_round(learner, file, plan, memory, pipes.descriptors, turn):
+                return update
+            failure, _ = pipes.read_filled_turn()
+        except OSError:
+            os._exit(1)
+        raise create_job_error(*msgspec.msgpack.decode(failure))
 
     def _read_cpu_time(self) -> float:
         return time.process_time() + time.clock_gettime(self._child_clock)
 
-    def _open_round(self, request: RoundRequest) -> tuple[Learner, memoryview, SensorBuffers]:
-        learner, plan = self._select_learner(request), request.plan
+    def _open_round(
+        self, learner: Learner, request: RoundRequest
+    ) -> tuple[memoryview, SensorBuffers]:
+        """Return the memory that crosses the pipes, and the sensors' buffers."""
+        plan = request.plan
         byte_count = measure_memory(learner, plan)
         if not request.uses_shared_memory:
             memory = _allocate_aligned(byte_count)
-            return learner, memory, divide_memory(memory, learner, plan)
+            return memory, divide_memory(memory, learner, plan)
+        memory = self._reserve_shared_memory(byte_count)
+        return memoryview(b""), divide_memory(memory, learner, plan)
+
+    def _reserve_shared_memory(self, byte_count: int) -> memoryview:
         if len(self._memory) < byte_count:
             if os.fstat(self._descriptor).st_size < byte_count:
                 os.ftruncate(self._descriptor, byte_count)
             self._memory = memoryview(mmap.mmap(self._descriptor, byte_count))
-        return learner, memoryview(b""), divide_memory(self._memory, learner, plan)
+        return self._memory
 
     def _iterate_remote_fronts(self, request: RoundRequest, copied: memoryview) -> Iterator[None]:
         """`copied` is the memory that crosses the pipes, which is empty if it is shared."""
@@ -141,8 +167,15 @@ class SplitHalves(JoinedHalves):
                 try:
                     if message:
                         request = decode_request(message)
-                        learner, copied, buffers = self._open_round(request)
-                        fronts = iterate_fronts(learner, request.plan, buffers)
+                        learner, plan = self._select_learner(request), request.plan
+                        if rounds := _find_native_rounds(learner, request):
+                            copied = memoryview(b"")
+                            memory = self._reserve_shared_memory(rounds.measure_memory(plan))
+                            rounds.serve_fronts(learner, plan, memory, pipes.descriptors)
+                            message, content = pipes.read_filled_turn()
+                            continue
+                        copied, buffers = self._open_round(learner, request)
+                        fronts = iterate_fronts(learner, plan, buffers)
                     if content:
                         copied[:] = content
                     next(fronts)
@@ -158,13 +191,14 @@ class _Pipes:
 
     def __init__(self, read_descriptor: int, write_descriptor: int) -> None:
         self._read_descriptor, self._write_descriptor = read_descriptor, write_descriptor
+        self.descriptors = read_descriptor, write_descriptor
         self._reader = os.fdopen(read_descriptor, "rb")
         self._writer = os.fdopen(write_descriptor, "wb")
 
     def exchange_turns(self, message: bytes, content: memoryview) -> tuple[bytes, bytes]:
         """Send a turn, and return the next one. Most are empty, and bypass the buffered streams."""
         if message or content:
-            self._writer.write(_FILLED_TURN + _LENGTHS.pack(len(message), len(content)) + message)
+            self._writer.write(_begin_filled_turn(message, len(content)))
             self._writer.write(content)
             self._writer.flush()
         else:
@@ -175,6 +209,10 @@ class _Pipes:
         """Return its message and content. `_reader` holds no bytes, since the halves alternate."""
         if os.read(self._read_descriptor, 1) == _EMPTY_TURN:
             return b"", b""
+        return self.read_filled_turn()
+
+    def read_filled_turn(self) -> tuple[bytes, bytes]:
+        """Its first byte has been read."""
         message_length, content_length = _LENGTHS.unpack(self._read_exactly(_LENGTHS.size))
         return self._read_exactly(message_length), self._read_exactly(content_length)
 
@@ -182,6 +220,14 @@ class _Pipes:
         if len(data := self._reader.read(byte_count)) < byte_count:
             raise ConnectionError("the other half's process has exited")
         return data
+
+
+def _begin_filled_turn(message: bytes, content_byte_count: int) -> bytes:
+    return _FILLED_TURN + _LENGTHS.pack(len(message), content_byte_count) + message
+
+
+def _find_native_rounds(learner: Learner, request: RoundRequest) -> NativeRounds | None:
+    return find_native_rounds(learner, request.plan) if request.uses_shared_memory else None
 
 
 def _record_steps(fronts: Iterator[None]) -> Iterator[None]:

@@ -160,7 +160,8 @@ class FusedFronts:
     ) -> None:
         self._chain, self._images, self._labels = chain, images, labels
         self._batch_size, self._header_byte_count = batch_size, header_byte_count
-        self._settings = (
+        # Those of `native.create_front`, unless they depend on the sensor
+        self.settings = (
             None if isinstance(images, ClipArray) else self._create_settings(images, labels)
         )
 
@@ -174,7 +175,7 @@ class FusedFronts:
         return [front for front, _ in pairs]
 
     def _create_front(self, start: FrontStart) -> Any:
-        images, rows, settings = self._images, start.clip_indices, self._settings
+        images, rows, settings = self._images, start.clip_indices, self.settings
         if settings is None:  # Only the clips that the sensor draws are converted.
             # The sampler permutes positions, whatever indices they hold.
             positions, rows = np.arange(len(rows)), np.zeros(len(rows), np.int64)
@@ -266,6 +267,27 @@ class FusedBack:
         loss = self._plan.loss
         self._loss_sum += step_back(self._chain, loss, self._weights, activations, labels)
         self._clip_count += len(labels) // loss[0]
+
+    def take_steps(
+        self,
+        description: object,
+        request: bytes,
+        header_byte_count: int,
+        has_fronts: bool,
+        clip_count: int,
+    ) -> bool:
+        """Take all steps of a round of `clip_count` clips, or return False. See turns.h."""
+        loss_sum = native.run_back(
+            description,
+            request,
+            self._chain,
+            self._plan.loss,
+            self._weights,
+            header_byte_count,
+            has_fronts,
+        )
+        self._loss_sum, self._clip_count = loss_sum or 0.0, clip_count
+        return loss_sum is not None
 
     def finish_round(self, fronts: Sequence[tuple[int, Buffer, int]]) -> Update:
         """Average the (sensor, weights, clip count) `fronts`, and encode the model's change."""

@@ -93,6 +93,15 @@ class StagedFronts:
             buffer[layout.gradient_flag_index] = 1
 
 
+def create_front_trainer(learner: Learner, plan: RoundPlan | None) -> FusedFronts | StagedFronts:
+    layout = BufferLayout(learner)
+    if learner.fused_front is None:
+        return StagedFronts(learner, layout, plan)
+    chain = replace_learning_rate(learner.fused_front, learner.get_learning_rate(plan))
+    images, labels = learner.train_clips
+    return FusedFronts(chain, images, labels, learner.batch_size, layout.header_byte_count)
+
+
 class SensorRounds:
     """The front layers of a round's sensors."""
 
@@ -103,12 +112,7 @@ class SensorRounds:
 
     @functools.cached_property
     def _trainer(self) -> FusedFronts | StagedFronts:
-        learner, layout = self._learner, BufferLayout(self._learner)
-        if learner.fused_front is None:
-            return StagedFronts(learner, layout, self._plan)
-        chain = replace_learning_rate(learner.fused_front, learner.get_learning_rate(self._plan))
-        images, labels = learner.train_clips
-        return FusedFronts(chain, images, labels, learner.batch_size, layout.header_byte_count)
+        return create_front_trainer(self._learner, self._plan)
 
     def start_fronts(self, seeds: Mapping[int, int], buffers: SensorBuffers) -> None:
         """Replace the front layers in the buffer of each sensor of `seeds` by its first activations."""

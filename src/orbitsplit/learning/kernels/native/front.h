@@ -165,6 +165,15 @@ static bool advance_front(Front *front, char *buffer, bool is_last, const Front 
     return forward_chain(chain, front->batch, false);
 }
 
+/* Set an exception if a buffer of byte_count bytes is too small for the front's messages. */
+static void check_capacity(const Front *front, Index byte_count) {
+    const Chain *chain = &front->chain;
+    const Index capacity = (byte_count - front->header_bytes) / 4;
+    if (capacity < chain->value_count ||
+        capacity < chain->sample_count * get_last_layer(chain)->output_count)
+        PyErr_Format(PyExc_ValueError, "buffer has %zd bytes, too few for its tensor", byte_count);
+}
+
 /* Return the front of a (front, buffer) pair, or NULL with an exception. */
 static Front *parse_pair(PyObject *pairs, Index index, PyObject **buffer) {
     PyObject *capsule;
@@ -185,11 +194,7 @@ static PyObject *advance_fronts(PyObject *module, PyObject *arguments) {
         const Py_buffer *view = front ? acquire_buffer(&list, buffer, "buffer", PyBUF_WRITABLE) : NULL;
         if (!view)
             return finish_call(list, false);
-        const Chain *chain = &front->chain;
-        const Index capacity = (view->len - front->header_bytes) / 4;
-        if (capacity < chain->value_count ||
-            capacity < chain->sample_count * get_last_layer(chain)->output_count)
-            PyErr_Format(PyExc_ValueError, "buffer has %zd bytes, too few for its tensor", view->len);
+        check_capacity(front, view->len);
         if (PyErr_Occurred() || !advance_front(front, view->buf, is_last, next_front))
             return finish_call(list, false);
     }

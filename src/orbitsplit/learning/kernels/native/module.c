@@ -190,6 +190,7 @@ static PyObject *transpose_samples(PyObject *module, PyObject *arguments) {
 #include "passes.h"
 #include "payload.h"
 #include "program.h"
+#include "turns.h"
 #include "vectors.h"
 
 static PyMethodDef methods[] = {
@@ -209,6 +210,8 @@ static PyMethodDef methods[] = {
     {"create_front", create_front, METH_VARARGS, NULL},
     {"advance_fronts", advance_fronts, METH_VARARGS, NULL},
     {"step_back", step_back, METH_VARARGS, NULL},
+    {"serve_fronts", serve_fronts, METH_VARARGS, NULL},
+    {"run_back", run_back, METH_VARARGS, NULL},
     {"forward_pass", forward_pass, METH_VARARGS, NULL},
     {"backward_pass", backward_pass, METH_VARARGS, NULL},
     {"count_samples", count_samples, METH_VARARGS, NULL},
