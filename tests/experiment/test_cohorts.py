@@ -66,6 +66,10 @@ def list_cohort_sizes(directories):
     return [Run(directory).summary["cohort_size"] for directory in directories]
 
 
+def count_last_cohorts(directories):
+    return len({Run(directory).status["coordinator_pid"] for directory in directories})
+
+
 @pytest.fixture(scope="module")
 def alone(tmp_path_factory):
     root = tmp_path_factory.mktemp("alone")
@@ -77,11 +81,31 @@ def test_members_equal_their_jobs_alone_through_crashes(alone, tmp_path, process
     members = run_sweep(tmp_path, JOBS, ["runtime.cohort_size=3"], process_limit=process_limit)
     assert len({Run(directory).summary["final_digest"] for directory in members.values()}) == 3
     assert list_cohort_sizes(members.values()) == [3, 3, 3]
+    assert count_last_cohorts(members.values()) == 1
     assert list_cohort_sizes(alone.values()) == [1, 1, 1]
     assert "cohort_size" in (tmp_path / "out" / "results.csv").read_text().partition("\n")[0]
     for name, directory in members.items():
         assert_same_as_alone(directory, alone[name])
         assert orbitsplit.verify_run(directory).passed
+
+
+@pytest.mark.parametrize(
+    "features",
+    [
+        ["record.payloads=true", "strategy.aggregation='median'", "strategy.max_update_norm=1e6"],
+        ["model.local=['0']", "training.update_bits=8", "training.local_epochs=1"],
+    ],
+)
+def test_members_keep_their_own_payloads_norms_and_local_tensors(tmp_path, features):
+    jobs, features = (
+        {name: JOBS[name] for name in ("default", "slow")},
+        [*features, "stop.max_versions=3"],
+    )
+    members = run_sweep(tmp_path, jobs, ["runtime.cohort_size=2", FREQUENT_CHECKPOINTS, *features])
+    assert count_last_cohorts(members.values()) == 1
+    assert_same_as_alone(members["slow"], run_alone(tmp_path / "alone", JOBS["slow"], features))
+    assert Run(members["slow"]).summary["status"] == "finished"
+    assert orbitsplit.verify_run(members["slow"]).passed
 
 
 def test_worker_claims_and_runs_a_whole_cohort(alone, tmp_path):
@@ -98,9 +122,9 @@ def test_diverged_and_stalled_members_leave_the_others_together(alone, tmp_path)
         "stalled": {"training.learning_rate": 1e-30},
     }
     members = run_sweep(tmp_path, JOBS | outliers, ["runtime.cohort_size=5"])
-    pids = {name: Run(directory).status["coordinator_pid"] for name, directory in members.items()}
     assert list_cohort_sizes(members.values()) == [5] * 5
-    assert (len({pids[name] for name in JOBS}), len(set(pids.values()))) == (1, 3)
+    assert count_last_cohorts(members[name] for name in JOBS) == 1
+    assert count_last_cohorts(members.values()) == 3
     assert "training diverged" in Run(members["diverged"]).summary["reason"]
     for name, settings in (JOBS | outliers).items():
         assert_same_as_alone(members[name], alone.get(name) or run_alone(tmp_path / name, settings))

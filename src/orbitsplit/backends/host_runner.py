@@ -2,6 +2,8 @@
 
 from collections.abc import Iterator
 
+from msgspec.structs import replace
+
 from orbitsplit.backends.detached_bodies import DetachedBodies
 from orbitsplit.backends.exchanges import Exchanges, PeerSender
 from orbitsplit.backends.frames import EnvelopeBatch, create_token
@@ -11,7 +13,12 @@ from orbitsplit.errors import create_job_error
 from orbitsplit.learning.memory import MIN_LARGE_VERSION_BYTE_COUNT, HeapLimit, release_free_memory
 from orbitsplit.protocol.context import Effects
 from orbitsplit.protocol.messages import CustodyTransfer, Packet, UploadPart, VersionPart
-from orbitsplit.records.member_values import create_frame_encoder, list_members, map_members
+from orbitsplit.records.member_values import (
+    MemberValues,
+    create_frame_encoder,
+    list_members,
+    map_members,
+)
 from orbitsplit.simulation.control import (
     AnyEnvelope,
     Command,
@@ -202,6 +209,8 @@ class HostRunner:
             plan, base = open_round
             uses_shared_memory = self._world.scenario.runtime.shared_memory
             digests = b"".join(list_members(base.info.digest))
+            if isinstance(plan.relay_state, MemberValues):
+                plan = replace(plan, relay_state=b"".join(plan.relay_state.members))
             request = RoundRequest(
                 self._job_id, digests, plan, uses_shared_memory, driver.cell.result_us
             )

@@ -19,7 +19,7 @@ RoundKey = tuple[int, int, int]  # the job, the relay, and the time of its invit
 class RoundRequest(Frame):
     """The frame's payload is the base version, or empty if the receiver may have that.
 
-    A cohort's has its members' digests one after another, and likewise their files.
+    A cohort's has its members' digests one after another, and likewise their files and relay states.
     """
 
     job: int
@@ -36,12 +36,13 @@ class RoundRequest(Frame):
 
     def split_members(self, file: bytes) -> list[tuple["RoundRequest", bytes]]:
         """Return each member's own request and base version."""
-        digests = _split_bytes(self.version_digest, DIGEST_BYTE_COUNT)
-        if len(digests) <= 1:
+        if (member_count := len(self.version_digest) // DIGEST_BYTE_COUNT) <= 1:
             return [(self, file)]
-        files = _split_bytes(file, len(file) // len(digests))
+        digests = _split_bytes(self.version_digest, member_count)
+        files, states = (_split_bytes(data, member_count) for data in (file, self.plan.relay_state))
+        plans = [replace(self.plan, relay_state=state) for state in states]
         return [
-            (replace(self, version_digest=digest, member=index), files[index])
+            (replace(self, version_digest=digest, plan=plans[index], member=index), files[index])
             for index, digest in enumerate(digests)
         ]
 
@@ -58,8 +59,9 @@ class RoundRequest(Frame):
         return RoundResult(self.key, failure=failure)
 
 
-def _split_bytes(data: bytes, byte_count: int) -> list[bytes]:
-    return [bytes(data[start : start + byte_count]) for start in range(0, len(data), byte_count)]
+def _split_bytes(data: bytes, part_count: int) -> list[bytes]:
+    size = len(data) // part_count
+    return [bytes(data[index * size : (index + 1) * size]) for index in range(part_count)]
 
 
 decode_request = msgspec.msgpack.Decoder(RoundRequest).decode

@@ -1,11 +1,12 @@
 """Runs several jobs of a sweep in one execution of the protocol, in the calling process.
 
-Each member has its own coordinator and an ordinary run directory. A cohort never reports a failure:
+Each member has its own coordinator and an ordinary run directory. No job fails in a cohort:
 it splits, and the job then meets that failure alone. See journal/cohorts.md.
 """
 
 import contextlib
 import dataclasses
+import logging
 from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from pathlib import Path
@@ -25,6 +26,8 @@ from orbitsplit.records.machine import record_cohort_size
 from orbitsplit.records.member_values import require_agreement
 from orbitsplit.scenario import Scenario
 from orbitsplit.simulation.world import World
+
+_logger = logging.getLogger(__name__)
 
 
 class Member(NamedTuple):
@@ -79,7 +82,11 @@ def execute_cohort(
     first, *others = coordinators
     first.add_members(shared_world, others)
     if error := first.run(process_limit, hosts_directory, None, None):
-        raise error if isinstance(error, CohortSplitError) else CohortSplitError(str(error))
+        if isinstance(error, CohortSplitError):
+            raise error
+        names = ", ".join(member.directory.name for member in members)
+        _logger.warning("The cohort of %s has failed, so each continues alone: %s", names, error)
+        raise CohortSplitError(str(error))
     return [
         partial(
             own.write_summary,
