@@ -53,7 +53,11 @@ class RequestGroup:
             raise self._errors[0]
 
 
-def call_concurrently(function: Callable[[_Item], object], items: Iterable[_Item]) -> None:
+def call_concurrently(
+    function: Callable[[_Item], object],
+    items: Iterable[_Item],
+    thread_count: int = REQUEST_THREAD_COUNT,
+) -> None:
     """Call `function` with each item. No call begins after one has failed."""
     pending = list(items)[::-1]
 
@@ -69,5 +73,5 @@ def call_concurrently(function: Callable[[_Item], object], items: Iterable[_Item
             pending.clear()
 
     with RequestGroup() as group:
-        for _ in range(min(REQUEST_THREAD_COUNT, len(pending))):
+        for _ in range(min(thread_count, len(pending))):
             group.start_call(consume_items)

@@ -9,6 +9,7 @@ import errno
 import hashlib
 import itertools
 import os
+import threading
 from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import NamedTuple
@@ -35,6 +36,7 @@ INDEX_FILE = ".orbitsplit-index"
 MAX_READ_BYTE_COUNT = 8 << 20
 MAX_SKIPPED_BYTE_COUNT = 256 << 10  # A second request costs more than a gap of this length.
 _MIN_FLUSHED_FILE_COUNT = 64
+_READ_BACK_THREAD_COUNT = 2  # One hashes while the other waits for the device.
 _BLOCK_BYTE_COUNT = 256 << 10
 _ChangeStamp = tuple[int, int, int]  # a file's inode, change time and size
 _Index = dict[bytes, tuple[_ChangeStamp, FileEntry]]
@@ -115,7 +117,7 @@ def _list_damaged_files(files: Mapping[str, FileEntry], directory: Path) -> list
             if file_hash.digest() == files[name].sha256:
                 intact_names.add(name)
 
-    call_concurrently(check_file, files)
+    call_concurrently(check_file, files, _READ_BACK_THREAD_COUNT)
     return sorted(files.keys() - intact_names)
 
 
@@ -169,8 +171,7 @@ def _write_files(
         name for name, count in kept_counts.items() if count == 0 and len(files[name].extents) == 1
     }
 
-    def create_empty_file(name: str) -> None:
-        create_file(directory / name, files[name].access).close()
+    write_lock = threading.Lock()  # Concurrent writes to one tree cost thrice the CPU time.
 
     def set_modified_time(name: str, descriptor: int | None = None) -> None:
         time_ns = files[name].modified_ns
@@ -184,6 +185,7 @@ def _write_files(
         for name, file_parts in parts.items():
             path, is_whole = directory / name, name in whole_names
             with (
+                write_lock,
                 add_path_to_errors(path),
                 create_file(path, files[name].access) if is_whole else path.open("r+b") as stream,
             ):
@@ -195,9 +197,11 @@ def _write_files(
                     set_modified_time(name, stream.fileno())
 
     other_names = kept_counts.keys() - whole_names
-    call_concurrently(create_empty_file, (name for name in other_names if not kept_counts[name]))
+    for name in (name for name in other_names if not kept_counts[name]):
+        create_file(directory / name, files[name].access).close()
     call_concurrently(write_group, group_extents(targets))
-    call_concurrently(set_modified_time, other_names)
+    for name in other_names:
+        set_modified_time(name)
 
 
 def _is_prefix(present: FileEntry, entry: FileEntry) -> bool:
