@@ -189,7 +189,10 @@ and a later one can supersede it. [The manual](../README.md#documentation) descr
 - [Results that outlive their launcher](retained-results.md)
 - [One instruction set for a sweep](instruction-sets.md)
 - [Sweeps without a launcher](joined-sweeps.md)
+- [Where the week's sweep stopped scaling](scaling-to-64-machines.md)
 - [One log and one kind of worker](sweep-log.md)
+- [Packs and manifests in a store](store.md)
+- [A cluster's sweep on a served store](served-store.md)
 - [A week's sweep on separate machines](cluster-week.md)
 - [Where the time of the full-size sweep goes](full-size-sweep.md)
 - [One mutual proof for every TCP connection](mutual-handshake.md)

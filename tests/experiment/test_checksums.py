@@ -10,11 +10,11 @@ from tests.experiment import interruptions
 from tests.experiment.interruptions import SCENARIO_PATH, assert_same_record, run_until_killed
 from tests.experiment.releases import unpack_directory
 from tests.experiment.test_received_records import damage_files
-from tests.experiment.transfers import SETTINGS_NAMES
+from tests.experiment.transfers import SETTINGS_NAMES, store_checkpoint
 
 from orbitsplit import load_run, run_job
 from orbitsplit.backends.host_files import LogFiles
-from orbitsplit.experiment.job.continuation.checkpoint_copy import pack_checkpoint
+from orbitsplit.experiment.job.continuation.checkpoint_copy import read_update
 from orbitsplit.experiment.job.continuation.received_records import find_result_defect
 from orbitsplit.experiment.job.saved_verdict import load_saved_verdict
 from orbitsplit.records.checksums import RecordChecker
@@ -125,10 +125,11 @@ def test_damaged_verdict_is_not_current(complete_directory, tmp_path):
 def test_damaged_checkpoint_is_not_copied(killed_directory, tmp_path, pattern):
     directory = shutil.copytree(killed_directory, tmp_path / "run")
     record_machine(directory, MachineIdentity("cpu", "build", "digest"))
-    assert pack_checkpoint(directory, {})
+    assert read_update(directory, {}, "", lambda *_: None) and store_checkpoint(directory)
     for path in directory.glob(pattern):
         flip_bit(path, 20 if pattern == "machine.json" else 10)  # It stays valid JSON.
-    assert pack_checkpoint(directory, {}) is None
+    assert read_update(directory, {}, "", lambda *_: None) is None
+    assert store_checkpoint(directory) is None
 
 
 @pytest.mark.parametrize(

@@ -18,6 +18,7 @@ from tests.experiment.test_deletion import (
 from tests.experiment.transfers import (
     SETTINGS_NAMES,
     create_launcher_directory,
+    move_checkpoint,
     send_checkpoint,
     send_result,
 )
@@ -212,11 +213,14 @@ def test_copy_that_lacks_a_version_leaves_the_runs_own(sources, extended_directo
 
 
 @pytest.mark.parametrize("stale_content", [b"shorter", bytes(1 << 16)], ids=["shorter", "longer"])
-def test_copy_has_the_payload_that_was_merged(sources, new_directory, tmp_path, stale_content):
+@pytest.mark.parametrize("copy_checkpoint", [send_checkpoint, move_checkpoint])
+def test_copy_has_the_payload_that_was_merged(
+    sources, new_directory, tmp_path, stale_content, copy_checkpoint
+):
     source = shutil.copytree(sources / "killed", tmp_path / "worker")
     name = f"payloads/{load_run(source).manifests[2]['contributions'][0]['id']}.safetensors"
     write_record(source, name, stale_content)
-    send_checkpoint(source, new_directory)
+    copy_checkpoint(source, new_directory)
     restore_checkpoint_copy(new_directory)
     assert (new_directory / name).read_bytes() == (sources / "long" / name).read_bytes()
 

@@ -6,13 +6,17 @@ from collections import Counter
 
 import msgspec
 
-from orbitsplit.experiment.job.continuation.checkpoint_copy import CheckpointCopy
+from orbitsplit.backends.remote.archive import compress_content
+from orbitsplit.experiment.job.continuation.checkpoint_copy import SavedState, read_update
+from orbitsplit.experiment.job.transfer import Epoch, restore_checkpoint, upload_checkpoint
+from orbitsplit.experiment.store import MemoryStore
 from orbitsplit.experiment.sweep.cluster import attempt_files
 from orbitsplit.experiment.sweep.cluster.attempt_store import RECORD_FILE, AttemptRecord
 from orbitsplit.experiment.sweep.cluster.file_pieces import decode_contents
 from orbitsplit.experiment.sweep.cluster.job_key import JobKey
 from orbitsplit.experiment.sweep.cluster.record_copy import RecordCopy
 from orbitsplit.experiment.sweep.remote_result import install_result
+from orbitsplit.records.checksums import format_checksums
 
 SETTINGS_NAMES = ("inputs.json", "scenario.toml", ".orbitsplit-lock")
 BATCH_LENGTH = 8
@@ -61,5 +65,20 @@ def send_checkpoint(source, directory):
 
 
 def send_increment(source, directory):
-    """Store the checkpoint as a joined command does, and as a launcher did up to format 5."""
-    CheckpointCopy(directory).copy_last_checkpoint("attempt", source, lambda: True)
+    """Store the checkpoint as a joined command did up to format 6, and a launcher up to format 5."""
+    update = read_update(source, {}, "", lambda _, __, content: compress_content(content))
+    lines = {"checksums.sha256": compress_content(format_checksums(update.checksums))}
+    (parent := directory / "checkpoints/copy").mkdir(parents=True, exist_ok=True)
+    (parent / "increment").write_bytes(msgspec.msgpack.encode(update.additions | lines))
+    saved = SavedState(["increment"], update.state, update.byte_counts)
+    (parent / f"{update.name}.state").write_bytes(saved.encode())
+
+
+def store_checkpoint(source, store=None):
+    return upload_checkpoint(store or MemoryStore(), Epoch("job", 1, ""), source)
+
+
+def move_checkpoint(source, directory):
+    """Give `directory` the records of the checkpoint through a store."""
+    key = store_checkpoint(source, store := MemoryStore())
+    assert key and restore_checkpoint(store, Epoch("job", 2, ""), directory) == key

@@ -2,7 +2,7 @@
 
 It is not a run, because it has no `nodes/`. Logs and versions only grow, so each byte travels once.
 A `.state` file has the checkpoint's own files, and says how much of the others it covers. Those are in
-a tree of ordinary files on a cluster's launcher, and in immutable increments in a joined sweep.
+a tree of ordinary files on a cluster's launcher, and in immutable increments in a joined sweep up to format 6.
 """
 
 import contextlib
@@ -40,7 +40,6 @@ from orbitsplit.records import layout
 from orbitsplit.records.checksums import (
     RecordChecker,
     append_checksums,
-    format_checksums,
     hash_bytes,
     list_version_names,
     read_checksums,
@@ -49,13 +48,10 @@ from orbitsplit.records.clock import Clock
 from orbitsplit.records.files import (
     FORMAT_VERSION,
     link_or_copy_file,
-    sync_directory,
     sync_paths,
     write_atomically,
 )
-from orbitsplit.records.layout import find_last_checkpoint
 from orbitsplit.records.ownership import remove_entries
-from orbitsplit.records.permissions import create_shared_directory
 from orbitsplit.simulation.state_files import (
     decode_checked,
 )
@@ -149,15 +145,6 @@ def omit_files(byte_counts: Mapping[str, int], names: Collection[str]) -> dict[s
 def is_appended(name: str) -> bool:
     """Return whether the file grows. The others of a copy are written once."""
     return name.endswith(".log") or name == layout.PARTIAL_CONTACTS_FILE
-
-
-def pack_checkpoint(
-    directory: Path, byte_counts: Mapping[str, int], saved_name: str = ""
-) -> CheckpointUpdate[bytes] | None:
-    """Return `read_update` with the compressed bytes of each addition."""
-    return read_update(
-        directory, byte_counts, saved_name, lambda _, __, content: compress_content(content)
-    )
 
 
 def link_checkpoint(source: Path, run_directory: Path, first_name: str) -> str:
@@ -280,86 +267,21 @@ def _count_covered_bytes(checkpoint: Checkpoint) -> dict[str, int]:
     return checkpoint.log_byte_counts | {layout.VERSION_DIRECTORY: checkpoint.version_count}
 
 
-class CheckpointCopy:
-    """Saves the updates of one job as increments. Those of another attempt replace all earlier ones.
-
-    No file is changed in place, so copies can share them as hard links.
-    """
-
-    def __init__(self, run_directory: Path) -> None:
-        self._directory = run_directory / layout.CHECKPOINT_COPY_DIRECTORY
-        self.name = find_last_checkpoint(run_directory)
-        self._attempt_id = ""
-        self._manifest = b""
-        self._base: _Base | None = None
-        self._byte_counts: dict[str, int] = {}
-        self._increment_names: list[str] = []
-
-    def import_copy(self, source_directory: Path) -> None:
-        """Replace this copy by that of another run directory, whose writer may still be running.
-
-        Raise FileNotFoundError if that has none, or if its writer deletes a file first.
-        """
-        if (path := _find_state_path(source_directory)) is None:
-            raise FileNotFoundError(f"{source_directory} has no copy of a checkpoint")
-        saved = SavedState.load(path)
-        self._directory.mkdir(parents=True, exist_ok=True)
-        targets = [self._directory / name for name in saved.increment_names]
-        for target in targets:
-            link_or_copy_file(path.with_name(target.name), target)
-        sync_paths(targets)
-        self._write_state(path.stem, saved)
-        self._attempt_id = ""
-
-    def start_from_records(self, run_directory: Path) -> None:
-        """Have this empty copy omit what the run's last checkpoint covers.
-
-        It can then be restored only in a directory with those records.
-        """
-        for name, checkpoint in list_usable_checkpoints(run_directory, ""):
-            self.name, self._byte_counts = name, _count_covered_bytes(checkpoint)
-            self._manifest = (run_directory / format_manifest_name(name)).read_bytes()
-            self._base = _Base(name, self._manifest)
-            return
-
-    def copy_last_checkpoint(
-        self, attempt_id: str, run_directory: Path, prepare_update: Callable[[], bool]
-    ) -> None:
-        """Save the next update of a job on this machine, if `prepare_update` then returns True.
-
-        It adds to another attempt's increments if this one has started from their checkpoint.
-        """
-        is_continued = attempt_id == self._attempt_id or self._has_checkpoint(run_directory)
-        byte_counts = self._byte_counts if is_continued else {}
-        update = pack_checkpoint(run_directory, byte_counts, self.name)
-        if not (update and prepare_update()):
-            return
-        names = [*(self._increment_names if byte_counts else []), uuid.uuid4().hex]
-        for directory in (self._directory.parent, self._directory):
-            create_shared_directory(directory)
-        lines = {layout.CHECKSUM_FILE: compress_content(format_checksums(update.checksums))}
-        increment = msgspec.msgpack.encode(update.additions | lines)
-        write_atomically(self._directory / names[-1], increment, sync=True)
-        base = self._base if byte_counts else None
-        self._write_state(update.name, SavedState(names, update.state, update.byte_counts, base))
-        self._attempt_id = attempt_id
-
-    def _has_checkpoint(self, run_directory: Path) -> bool:
-        with contextlib.suppress(FileNotFoundError):
-            return (run_directory / format_manifest_name(self.name)).read_bytes() == self._manifest
-        return False
-
-    def _write_state(self, checkpoint_name: str, saved: SavedState) -> None:
-        manifest = saved.read_file(format_manifest_name(checkpoint_name))
-        state_name = f"{checkpoint_name}{layout.CHECKPOINT_COPY_SUFFIX}"
-        write_atomically(self._directory / state_name, saved.encode(), sync=True)
-        for parent in self._directory.parents[:2]:
-            sync_directory(parent)
-        self.name, self._manifest, self._base = checkpoint_name, manifest, saved.base
-        self._byte_counts, self._increment_names = saved.byte_counts, saved.increment_names
-        for name in set(os.listdir(self._directory)) - {state_name, *saved.increment_names}:
-            if (self._directory / name).is_file():
-                (self._directory / name).unlink()
+def import_copy(source_directory: Path, run_directory: Path) -> None:
+    """Replace the run's copy by the increments that a joined command has left in `source_directory`."""
+    if (path := _find_state_path(source_directory)) is None:
+        raise FileNotFoundError(f"{source_directory} has no copy of a checkpoint")
+    names, directory = (
+        SavedState.load(path).increment_names,
+        run_directory / layout.CHECKPOINT_COPY_DIRECTORY,
+    )
+    directory.mkdir(parents=True, exist_ok=True)
+    for name in names:
+        link_or_copy_file(path.with_name(name), directory / name)
+    sync_paths([directory / name for name in names])
+    write_atomically(directory / path.name, path.read_bytes(), sync=True)
+    sync_paths(directory.parents[:2])
+    remove_entries(directory, set(os.listdir(directory)) - {path.name, *names})
 
 
 def has_all_increments(run_directory: Path) -> bool:

@@ -130,15 +130,17 @@ def _add_file(
 
 def _list_lost_files(manifest: Manifest, directory: Path) -> set[str]:
     """The checksums are compared with the digests of the packed bytes."""
+    lost_names = set()
     try:
         Run(directory).summary  # noqa: B018
     except InputError as error:
         if is_caused_by_storage(error):
             raise
-        return {layout.SUMMARY_FILE}
+        lost_names.add(layout.SUMMARY_FILE)
     known_digests = list_known_digests(manifest, directory)
     digests = RecordChecker(directory, known_digests).hash_records()
     return {
+        *lost_names,
         *(name for name, digest in digests.items() if digest == DAMAGED),
         *list_damaged_inputs(directory, known_digests),
     }

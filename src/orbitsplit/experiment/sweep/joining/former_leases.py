@@ -10,8 +10,8 @@ from pathlib import Path
 
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.job.continuation.checkpoint_copy import (
-    CheckpointCopy,
     has_all_increments,
+    import_copy,
 )
 from orbitsplit.experiment.job.continuation.transaction import apply_continuation
 from orbitsplit.experiment.job.output_directory import write_scenario
@@ -86,7 +86,7 @@ def adopt_former_checkpoint(sweep_directory: Path, job: ScheduledJob) -> None:
             for name in (name for name in names if (path / name).exists()):
                 remove_entries(job.directory, [name])
                 copy_tree(path / name, job.directory / name)
-            CheckpointCopy(job.directory).import_copy(path)
+            import_copy(path, job.directory)
             break
     if paths:
         sync_tree(job.directory)

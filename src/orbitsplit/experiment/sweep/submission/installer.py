@@ -86,6 +86,7 @@ class ResultStager:
 
     def wait_for_call(self, timeout_s: float) -> bool:
         """Return False at once if none is running."""
+        self._deletions = {future for future in self._deletions if not future.done()}
         futures = {*self._deletions, *(future for future, _ in self._calls.values())}
         concurrent.futures.wait(futures, timeout_s, concurrent.futures.FIRST_COMPLETED)
         return bool(futures)
