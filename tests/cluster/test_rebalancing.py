@@ -9,6 +9,8 @@ import msgspec
 import pytest
 from benchmarks import move_simulation
 
+from orbitsplit.experiment.analysis.preview.costs import measure_job_size
+from orbitsplit.experiment.analysis.preview.forecast import forecast_certain_workload
 from orbitsplit.experiment.execution.capacity import Resources
 from orbitsplit.experiment.execution.executor import JobSize, Task
 from orbitsplit.experiment.sweep.pooling import rebalancing
@@ -22,6 +24,7 @@ from orbitsplit.experiment.sweep.pooling.job_progress import JobProgress
 from orbitsplit.experiment.sweep.pooling.rate_model import RateModel
 from orbitsplit.experiment.sweep.pooling.rebalancing import MovePlanner
 from orbitsplit.scenario import format_scenario, load_scenario
+from orbitsplit.simulation.world import build_world
 
 MACHINE = Resources(500, 8, 32 << 30)
 SIZE = JobSize(80, 20, 200_000, 120)
@@ -300,6 +303,22 @@ def test_unequal_workers_end_together_after_few_moves():
     assert statistics.fmean(outcome.tail_fraction for outcome in outcomes) <= 0.03
     assert max(outcome.move_count for outcome in outcomes) <= 1.25 * case.job_count
     assert max(outcome.futile_count for outcome in outcomes) <= 2
+
+
+@pytest.mark.parametrize(
+    ("overrides", "expected_count"), [({}, 3), ({"training.batch_size": 32}, 12)]
+)
+def test_job_gets_the_helpers_that_its_training_can_use(
+    repository_directory, overrides, expected_count
+):
+    path = repository_directory / "benchmarks/scenarios/lab.toml"
+    world = build_world(load_scenario(path, overrides))
+    size = measure_job_size(world, forecast_certain_workload(world))
+    pool = create_pool_task(msgspec.structs.replace(JOB, size=size))
+    is_chosen = [
+        choose_job({"job": PoolDemand(pool, 100, count)}, [], MACHINE) for count in range(20)
+    ]
+    assert is_chosen.index(None) == expected_count
 
 
 def test_pool_goes_to_the_job_with_the_most_time_for_each_machine():

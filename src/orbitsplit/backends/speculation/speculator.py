@@ -4,6 +4,7 @@ It only fills the dispatcher's `RoundCache`. The job reads none of its versions,
 speculation costs time and changes no result. journal/speculation.md has the measurements.
 """
 
+import gc
 import socket
 from collections import defaultdict
 from collections.abc import Callable
@@ -33,6 +34,7 @@ from orbitsplit.system_limits import read_memory_allowance
 MAX_LEAD_VERSION_COUNT = 2  # of the speculative versions, over the committed one
 MAX_LAG_VERSION_COUNT = 2  # of the dry run, which is then too slow to be of use
 CACHED_VERSION_COUNT = MAX_LEAD_VERSION_COUNT + 2  # whose contributions the cache can hold
+COLLECTION_THRESHOLD = 20_000  # new objects, as in a host
 MAX_NODE_COUNT = 900  # satellites and relays; a larger fleet is too much for one process
 MAX_MEMORY_FRACTION = 0.125  # for the cache and the dry run's archive, which no estimate counts
 _decode_dry_run = msgspec.msgpack.Decoder(RoundRequest | ExpectedManifest).decode
@@ -202,6 +204,7 @@ def _speculate(
 
     def run_dry(stream: socket.socket) -> None:
         start_core_rotation()
+        gc.set_threshold(COLLECTION_THRESHOLD)
         dry_run(stream)
 
     dry_pid, dry_stream = fork_child(run_dry)

@@ -53,6 +53,7 @@ class JobSize(msgspec.Struct, frozen=True):
     version_count: int = 0  # that it is certain to commit; in a plan's costs, until its limit
     version_limit: int = 0  # if a target or a plateau makes `version_count` a lower bound
     is_followed: bool = False  # It is verified as it runs.
+    helper_core_count: int = 0  # beyond which other machines make it no faster; 0 if unknown
 
     @property
     def disk_node_count(self) -> int:

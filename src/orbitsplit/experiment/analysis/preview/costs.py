@@ -52,6 +52,9 @@ SATELLITE_TICK_CPU_S = 7.5e-05
 RELAY_TICK_CPU_S = 0.00031
 MULTIPROCESS_FACTOR = 1.5  # of the costs above, if the nodes have processes of their own
 SERIAL_FRACTION = 0.2  # of those costs
+NEGLIGIBLE_FRACTION = (
+    0.04  # likewise. Shorter training hardly delays a version (journal/serial-path.md).
+)
 START_S = 1.2
 PYTORCH_START_S = 10.0
 
@@ -93,7 +96,7 @@ def measure_job_size(world: World, workload: Workload | None = None) -> JobSize:
     node_table, model = world.node_table, world.learner.describe_model()
     scenario, dataset, stop = world.scenario, world.dataset, world.scenario.stop
     can_stop_early = workload and (stop.has_target() or stop.plateau_versions)
-    return JobSize(
+    size = JobSize(
         satellite_count=len(node_table.routers),
         relay_count=node_table.relay_count,
         version_byte_count=world.learner.version_byte_count,
@@ -121,6 +124,12 @@ def measure_job_size(world: World, workload: Workload | None = None) -> JobSize:
         version_limit=stop.max_versions if can_stop_early else 0,
         is_followed=can_be_long(scenario),
     )
+    # FLOPs predict little for the user's code.
+    if workload is None or size.uses_pytorch or size.runs_user_code or size.is_central:
+        return size
+    arithmetic_s, protocol_s = _estimate_version_cpu_s(world, size, workload)
+    core_count = math.ceil(arithmetic_s / (NEGLIGIBLE_FRACTION * protocol_s))
+    return msgspec.structs.replace(size, helper_core_count=core_count)
 
 
 def _count_partition_bytes(world: World) -> int:

@@ -15,7 +15,7 @@ from orbitsplit.experiment.execution.executor import Task
 
 # On one machine. A job requests no rounds while it uploads and commits, so one would leave gaps.
 MAX_POOL_COUNT = 3
-MAX_MACHINE_COUNT = 3  # helpers of one job. Its protocol bounds its speed, so more gain nothing.
+MAX_MACHINE_COUNT = 16  # for one job, whose protocol bounds its speed
 WORKERS_PER_RELAY = 2  # over all pools of a job, whose cores other jobs use too
 MAX_START_COUNT = 5  # of one job's pool on one machine, if it ends by itself
 MIN_REMAINING_TIME_S = 2.0  # A pool takes about that long to start.
@@ -42,6 +42,13 @@ def create_pool_task(job: Task) -> Task:
     )
 
 
+def _count_useful_cores(task: Task) -> int:
+    if task.size is None:
+        return 0
+    max_count = WORKERS_PER_RELAY * task.size.relay_count
+    return min(task.size.helper_core_count or max_count, max_count)
+
+
 def choose_job(
     demands: Mapping[Job, PoolDemand], running_pools: Collection[Task], machine: Resources
 ) -> Job | None:
@@ -50,13 +57,12 @@ def choose_job(
         return None
 
     def is_useful(demand: PoolDemand) -> bool:
-        relay_count = demand.task.size.relay_count if demand.task.size else 0
         tasks = (*running_pools, demand.task)
         pools = [estimate_resources(task, machine) for task in tasks]
         return (
             demand.remaining_time_s >= MIN_REMAINING_TIME_S
             and demand.pool_count < MAX_MACHINE_COUNT
-            and demand.pool_count * machine.core_count < WORKERS_PER_RELAY * relay_count
+            and demand.pool_count * machine.core_count < _count_useful_cores(demand.task)
             and can_fit([estimate_inherited_resources(tasks), *pools], machine)
         )
 
