@@ -45,7 +45,7 @@ def submit_jobs(study, **options):
 
 def run_store_sweep(study, **options):
     submit_jobs(study, **options)
-    run_worker(str(study.store))
+    run_worker(study.store)
     return install_results(study, **options)
 
 
@@ -127,6 +127,24 @@ def test_sweep_is_extended_from_the_output_directory_and_from_the_store(study):
     assert read_status(study.store)["state"] == "finished"
 
 
+def test_running_job_gets_another_limit_and_repeats_nothing(study, version_gate):
+    write_files(study.directory, {"strategy.py": FAILING_STRATEGY})
+    study.write_sweep([1], 20, STRATEGY_SETTINGS + NO_CHECKPOINTS)
+    submit_jobs(study)
+    version_gate.allow_versions(3)
+    worker = study.start_worker(environment=version_gate.environment)
+    worker.wait_until(version_gate.blocked_path.exists)
+    study.write_sweep([1], 21, STRATEGY_SETTINGS + NO_CHECKPOINTS)
+    submit_jobs(study)
+    version_gate.advance_until(lambda: study.read_entries("released"), range(4, 20), 80)
+    version_gate.allow_versions()
+    assert install_results(study).rows[0]["version_count"] == 21
+    worker.expect_exit(0)
+    paths = list_artifacts(study.output, "versions.log")
+    assert ["2" in path.read_text().split() for path in paths] == [True, False]
+    study.assert_undisturbed_result()
+
+
 def test_failure_stands_until_the_job_changes(study, monkeypatch):
     write_files(study.directory, {"strategy.py": FAILING_STRATEGY})
     study.write_sweep([1], 2, f"{STRATEGY_SETTINGS}grid.energy.transmit_nj_per_bit = [10, 20]\n")
@@ -143,7 +161,7 @@ def test_failure_stands_until_the_job_changes(study, monkeypatch):
 def test_damaged_result_runs_again(study):
     study.write_sweep([1], 2)
     submit_jobs(study, verify=False)
-    run_worker(str(study.store))
+    run_worker(study.store)
     flip_bit(max(study.store.glob("jobs/*/*/packs/*"), key=os.path.getsize))
     with pytest.raises(ClusterTimeoutError, match="no worker"):
         install_results(study, overrides=[NO_WORKER])

@@ -295,14 +295,17 @@ def copy_settings(source: Path, target: Path) -> None:
         )
 
 
-def remove_temporary_files(directory: Path) -> None:
-    """Delete the files that killed writers left in a run or a sweep. No writer is running."""
+def remove_temporary_files(directory: Path, is_complete: bool = False) -> None:
+    """Delete the files that killed writers left in a run or a sweep. No writer is running.
+
+    The last attempt of a job that `is_complete` began with this call, so its disks are not searched.
+    """
     entries = list_entries(directory)
     names = [name for name in entries.foreign if get_temporary_target(name) in _LAUNCHER_NAMES]
     for name in entries.own:
         if get_temporary_target(os.path.basename(name)):
             names.append(name)
-        for parent, *children in os.walk(f"{directory}/{name}"):
+        for parent, *children in () if is_complete else os.walk(f"{directory}/{name}"):
             for child in fnmatch.filter(itertools.chain(*children), ".*.tmp"):
                 names.append(os.path.relpath(f"{parent}/{child}", directory))
     for name in (ARTIFACT_DIRECTORY, CODE_SNAPSHOT_DIRECTORY):  # The user's code may write others.

@@ -201,14 +201,14 @@ class Runtime(Section):
         float,
         Meta(
             gt=0,
-            description="With `--cluster`, wall time for which a command waits while it has no worker, or has lost the scheduler. With `--join`, for which it waits while it cannot write to the output directory.",
+            description="Wall time for which a command waits while `--cluster` or `--store` has no worker, or while it cannot reach its scheduler, its store or the output directory of `--join`.",
         ),
     ] = 86400.0
     lease_timeout_s: Annotated[
         float,
         Meta(
             gt=0,
-            description="With `--join`, wall time without a command's heartbeat after which the others take its jobs.",
+            description="With `--join` or `--store`, wall time without a worker's heartbeat after which the others take its jobs.",
         ),
     ] = 120.0
     checkpoint_interval_s: Annotated[

@@ -38,7 +38,7 @@ def apply_continuation(
     continuation: Continuation, directory: Path, scenario: Scenario, inputs: Mapping[str, str]
 ) -> None:
     """No process of the job is running, and every check of the request has passed."""
-    remove_temporary_files(directory)
+    remove_temporary_files(directory, is_complete=continuation.action == "keep")
     if continuation.action == "keep":
         return
     if continuation.is_replayed:

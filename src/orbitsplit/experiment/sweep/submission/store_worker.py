@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import logging
+import os
 import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
@@ -47,7 +48,7 @@ SUBMISSION_POLL_INTERVAL_S = 0.5
 
 
 def run_worker(
-    store: str | Store,
+    store: str | os.PathLike[str] | Store,
     *,
     host: str | None = None,
     instance_credentials: bool = False,
@@ -58,7 +59,8 @@ def run_worker(
     It waits for the submission. Once it has no job, it computes rounds for the other workers, which
     reach it at the address `host`. Raises InputError if this machine cannot take part.
     """
-    store = open_store(store, instance_credentials) if isinstance(store, str) else store
+    if isinstance(store, str | os.PathLike):
+        store = open_store(os.fspath(store), instance_credentials)
     supervisor = WorkerSupervisor(host)
     create_worker = partial(StoreWorker, progress_callback=progress_callback)
     try:
@@ -149,7 +151,10 @@ class StoreWorker(Worker):
         assert isinstance(jobs, list)
         submission_id, index = self._loaded_jobs.get(name, ("", len(jobs)))
         current_id = state.jobs[name].submission_id
-        if submission_id == current_id or name in self._held or name not in state.open_names:
+        # A job that this worker has claimed keeps its definition until its lease ends.
+        lease = state.leases.get(name)
+        is_claimed = name in self._held or (lease and lease.worker_id == self._worker_id)
+        if submission_id == current_id or is_claimed or name not in state.open_names:
             return jobs[index] if submission_id else None
         if current_id not in state.rejected_ids:
             with _reject_damaged_submission(self.log, current_id):

@@ -185,6 +185,8 @@ class Submitter(Scheduler):
         self._remote = {job.name: job for job in self._list_unfinished_jobs()}
         self._stale_names, self._rejected_count = set(self._remote), rejected_count
         self._worker_s = time.monotonic()
+        if self.report:
+            self.executor.prepare_report()
 
     def _adopt_former_checkpoints(self) -> None:
         """Those of an earlier release's `--join` become the records from which the jobs continue."""

@@ -28,7 +28,7 @@ class PoolExchange:
         """`create_task` is that of `PoolingExecutor.update_peers`."""
         self._membership, self._executor, self._create_task = membership, executor, create_task
         self._store = membership.log.store
-        self._published = "", PoolState()  # with its key
+        self._published: tuple[str, PoolState | None] = "", None  # with its key
         self._peers: dict[str, tuple[str, PoolState]] = {}
 
     def exchange_states(self) -> None:
@@ -46,7 +46,7 @@ class PoolExchange:
         peers = {peer_id: peer for peer_id, (_, peer) in self._peers.items()}
         self._executor.update_peers(peers, own.helped_names, self._create_task)
         with contextlib.suppress(OSError):
-            self._write_state(self._executor.describe_pools() if peer_ids else PoolState())
+            self._write_state(self._executor.describe_pools() if peer_ids else None)
 
     def _read_state(self, peer_id: str) -> None:
         key = max(self._store.list_keys(f"{POOL_PREFIX}{peer_id}/"), default="")
@@ -61,11 +61,12 @@ class PoolExchange:
         path = self._store.directory / key
         return all(item.lstat().st_uid == os.geteuid() for item in (path, *path.parents[:3]))
 
-    def _write_state(self, state: PoolState) -> None:
+    def _write_state(self, state: PoolState | None) -> None:
         former_key, former = self._published
         if state != former:
             key = f"{POOL_PREFIX}{self._membership.worker_id}/{time.monotonic_ns():020d}"
-            self._store.create_object(key, msgspec.msgpack.encode(state), OWNER_ACCESS)
-            self._published = key, state
+            if state:
+                self._store.create_object(key, msgspec.msgpack.encode(state), OWNER_ACCESS)
+            self._published = key if state else "", state
             if former_key:
                 self._store.delete_object(former_key)
