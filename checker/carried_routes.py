@@ -10,7 +10,7 @@ from operator import itemgetter
 from statistics import median
 
 from partitions import QUORUM_SIZE
-from spans import apply_faults, list_two_way_spans
+from spans import apply_faults, join_rate_bands, list_two_way_spans
 from timeliness import ROUND_TRIP_BYTE_COUNT, compute_round_trip_s, get_loss_fraction
 
 STATUS_BYTES_PER_RELAY = 50
@@ -86,7 +86,7 @@ class Routes:
         self.links = defaultdict(dict)  # by source and destination: (start, end, rate, is_slowed)
         failed = {} if has_faults else list_failed_contacts(run)
         for link in {*run.contacts, *failed}:
-            opened = map(tuple, list_two_way_spans(run.contacts, link))
+            opened = map(tuple, join_rate_bands(list_two_way_spans(run.rate_steps, link)))
             planned = sorted([*opened, *failed.get(link, ())])
             spans = [(*span, span[2]) for span in planned]
             for first_s, last_s, factor, _ in list_link_faults(run, link) if has_faults else ():

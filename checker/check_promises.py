@@ -20,6 +20,7 @@ import sensor_types
 from inclusion import check_inclusion_waits
 from promise_checks import CHECKS, compute_digest
 from sensors import fill_unlogged_periods, is_own_log
+from spans import join_adjacent
 from timeliness import (
     check_commit_gaps,
     check_delivery,
@@ -51,17 +52,22 @@ def run_command(*arguments, check=True):
     return subprocess.run(command, capture_output=True, text=True, timeout=300, check=check).stdout
 
 
-def read_contacts(path):
-    """Return each link's spans [start_s, end_s, kbit_s]. Adjacent rows are one span."""
-    contacts, rows = {}, csv.DictReader(path.read_text().splitlines())
+def read_rate_steps(path):
+    """Return each link's rows [start_s, end_s, kbit_s]. Adjacent rows of one rate are joined."""
+    steps, rows = {}, csv.DictReader(path.read_text().splitlines())
     for row in sorted(rows, key=lambda row: float(row["start_s"])):
         span = [float(row[key]) for key in ("start_s", "end_s", "kbit_s")]
-        spans = contacts.setdefault((row["source"], row["destination"]), [])
-        if spans and spans[-1][1] >= span[0]:
-            spans[-1][1:] = map(max, spans[-1][1:], span[1:])
+        spans = steps.setdefault((row["source"], row["destination"]), [])
+        if spans and spans[-1][1] >= span[0] and spans[-1][2] == span[2]:
+            spans[-1][1] = max(spans[-1][1], span[1])
         else:
             spans.append(span)
-    return contacts
+    return steps
+
+
+def join_passes(steps):
+    """Return each link's spans. Adjacent rows are one span, with their lowest rate."""
+    return {link: join_adjacent(spans) for link, spans in steps.items()}
 
 
 def export_history(directory, *options):
@@ -116,7 +122,8 @@ class RunRecords:
         self.satellites = [f"{tier}-{index}" for index in range(count)]
         self.relays = [f"relay-{index}" for index in range(self.info["relay_count"])]
         self.exempt_periods = []  # of faults beyond the promises that only a test knows
-        self.contacts = read_contacts(directory / "contacts.csv")
+        self.rate_steps = read_rate_steps(directory / "contacts.csv")
+        self.contacts = join_passes(self.rate_steps)
         self.crosslinks = {
             link: spans
             for link, spans in self.contacts.items()
@@ -155,7 +162,7 @@ class RunRecords:
         with tempfile.TemporaryDirectory() as temporary:
             path = Path(temporary, "plan.csv")
             run_command("export-contacts", self.directory / "scenario.toml", "--output", path)
-            contacts = read_contacts(path)
+            contacts = join_passes(read_rate_steps(path))
         if self.scenario["constellation"]["kind"] != "contact_plan":
             for hour_count in range(4, 24):
                 early = {

@@ -8,7 +8,7 @@ import math
 from itertools import pairwise
 
 import numpy as np
-from spans import is_in_contact, send_bytes
+from spans import is_in_contact, send_bytes, trim_passes
 from timeliness import (
     ROUND_TRIP_BYTE_COUNT,
     Coverage,
@@ -73,9 +73,8 @@ def count_attempt_versions(run):
 def find_wait_deadline(run, coverage, commits_s, relay, start_s, end_s):
     """Return when the wait of `relay` from `start_s` must end, or a time from `end_s` on."""
     window_s, factor = run.window_s, 1 / (1 - get_loss_fraction(run, relay))
-    trim_s = window_s / 24
     downlink, uplink = (
-        [(a + trim_s, b - trim_s, *rest) for a, b, *rest in spans if b - a > 2 * trim_s]
+        trim_passes(spans, window_s / 24, coverage.fault_edges_s)
         for spans in (coverage.downlinks[relay], coverage.uplinks[relay])
     )
     fetch_count = factor * (run.info["version_byte_count"] + ROUND_TRIP_BYTE_COUNT)

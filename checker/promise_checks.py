@@ -393,7 +393,7 @@ def check_rates(run):
             (row["end_s"], row["start_s"], row["byte_count"]),
         )
         if link in run.contacts:
-            groups[link, max(span[2] for span in run.contacts[link])].append(item)
+            groups[link, max(span[2] for span in run.rate_steps[link])].append(item)
         for relay, satellite, direction in ((*link, "uplink"), (*link[::-1], "downlink")):
             if relay.startswith("relay"):
                 groups[
@@ -401,14 +401,17 @@ def check_rates(run):
                 ].append(item)
     for (name, kbit_s), items in groups.items():
         ends, starts, sizes = np.array(sorted(items)).T
+        # A row's rate holds until the next row. Another check finds a transmission in a gap.
+        steps = run.rate_steps.get(name, [(0, 0, kbit_s)])
+        edges_s = [0, *(step[0] for step in steps[1:]), max(ends[-1], steps[-1][0]) + 1]
+        totals_kbit = np.cumsum([0, *(np.diff(edges_s) * [step[2] for step in steps])])
         for start_s in np.unique(starts):
             inside = starts >= start_s
             # The tolerance of 0.1 ms covers the rounding of times to microseconds.
-            excess = (
-                np.cumsum(sizes[inside]) - (ends[inside] - start_s + 1e-4) * kbit_s * 125
-            ).max()
+            kbit = np.diff(np.interp([start_s, *ends[inside]], edges_s, totals_kbit)).cumsum()
+            excess = (np.cumsum(sizes[inside]) - (kbit + 1e-4 * kbit_s) * 125).max()
             if excess > 1:
-                yield f"{name}: {excess:.0f} bytes above {kbit_s} kbit/s from {start_s} s"
+                yield f"{name}: {excess:.0f} bytes above at most {kbit_s} kbit/s from {start_s} s"
                 break
     for relay in run.relays:
         versions = [version for version, entry in run.entries if entry["relay"] == relay]

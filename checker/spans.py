@@ -1,7 +1,7 @@
 """Arithmetic on spans of time, each a tuple that begins with `start_s` and `end_s`."""
 
 import math
-from itertools import pairwise
+from itertools import groupby, pairwise
 from operator import itemgetter
 
 
@@ -22,6 +22,45 @@ def apply_faults(spans, faults, crosslink_kbit_s=math.inf):
             if part[0] < part[1] and part[2]
         ]
     return spans
+
+
+def group_adjacent(spans, cuts_s=()):
+    """Return the runs of one link's sorted `spans` that follow without a gap or one of `cuts_s`."""
+    runs = []
+    for span in spans:
+        if runs and runs[-1][-1][1] >= span[0] and span[0] not in cuts_s:
+            runs[-1].append(span)
+        else:
+            runs.append([span])
+    return runs
+
+
+def join_adjacent(spans):
+    """Return each run of `spans` as one span, with its lowest rate."""
+    return [
+        [run[0][0], max(span[1] for span in run), min(span[2] for span in run)]
+        for run in group_adjacent(spans)
+    ]
+
+
+def join_rate_bands(spans):
+    """Like `join_adjacent`, within the bands that descend from a run's highest rate by fourths."""
+    joined = []
+    for run in group_adjacent(spans):
+        highest = max(span[2] for span in run)
+        for _, band in groupby(run, lambda span, top=highest: math.log2(top / span[2]) // 2):
+            joined += join_adjacent(band)
+    return joined
+
+
+def trim_passes(spans, margin_s, cuts_s):
+    """Return a relay's sorted `spans` less `margin_s` at both ends of each satellite's runs."""
+    trimmed = []
+    for _, own in groupby(sorted(spans, key=itemgetter(3, 0)), itemgetter(3)):
+        for run in group_adjacent(own, cuts_s):
+            first_s, last_s = run[0][0] + margin_s, run[-1][1] - margin_s
+            trimmed += [(max(a, first_s), min(b, last_s), *rest) for a, b, *rest in run]
+    return sorted(span for span in trimmed if span[0] < span[1])
 
 
 def select_spans(spans, select):

@@ -6,7 +6,7 @@ transmissions or for the bytes that a gateway had not forwarded.
 
 import math
 from collections import defaultdict
-from itertools import pairwise
+from itertools import chain, pairwise
 
 import numpy as np
 from partitions import list_open_changes, list_partitions, list_planned_splits, list_voter_sets
@@ -162,6 +162,8 @@ class Coverage:
             ),
             default=run.info["update_byte_count"],
         )
+        limits = [*partitions, *self.exemptions, *chain.from_iterable(self.faults.values())]
+        self.fault_edges_s = {edge_s for limit in limits for edge_s in limit[:2]}
         self.planned, self.uplinks, self.downlinks = (defaultdict(list) for _ in range(3))
         for source, destination in run.contacts:
             is_uplink = source.startswith("relay")
@@ -173,7 +175,7 @@ class Coverage:
                 limited = [
                     (start_s, end_s, min(kbit_s, budget), satellite)
                     for start_s, end_s, kbit_s in list_two_way_spans(
-                        run.contacts, (source, destination)
+                        run.rate_steps, (source, destination)
                     )
                 ]
                 cuts = [(a, b, 0) for a, b, nodes, _ in partitions if satellite in nodes]

@@ -8,7 +8,7 @@ Admission, routing, the carriers, `plan`, the exports and both checkers all read
 ## Decision
 
 The user's function is applied when a block of the plan is computed. It divides each contact into adjacent rows, which is how a sampled plan
-file already describes a changing rate. So no reader of the plan changed, and the verdict needs no user code: `contacts.csv` has the rates.
+file already describes a changing rate. So the protocol did not change, and the verdict needs no user code: `contacts.csv` has the rates.
 
 | Choice | Reason |
 |---|---|
@@ -19,6 +19,8 @@ file already describes a changing rate. So no reader of the plan changed, and th
 | A pass is joined on demand, by following its rows | A plan file has an index of all passes, but orbits have no end. An index for each block would have run the user's code in every host. |
 | Contact faults are drawn on the undivided contact, from a second store of blocks | A draw for each row would make `contact_failure_fraction` depend on the interval. |
 | A second object repeats 64 rows of each call | State or randomness would give each process another plan. |
+
+A wrong guess was that every reader already handled such rows. [Both checkers did not](bugs/rate-steps-counted-as-contacts.md), and 70 clean seeds had not shown it, because the bounds had become too weak to fail.
 
 ## Standing hosts
 

@@ -54,6 +54,7 @@ def create_run(passes_s, crosslink_kbit_s=10_000):
         get_commit_times=lambda: {1: 0},
     )
     set_usable_periods(run, [(0, END_S)])
+    run.rate_steps = run.contacts
     return run
 
 

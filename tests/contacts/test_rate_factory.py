@@ -21,6 +21,7 @@ from orbitsplit.contacts.rows import (
     select_uplinks,
 )
 from orbitsplit.errors import InfeasibleError, InputError
+from orbitsplit.experiment.analysis.preview.job import preview_scenario
 from orbitsplit.fleet.relays import build_relays
 from orbitsplit.scenario import load_scenario
 from orbitsplit.units import SECOND_US
@@ -193,7 +194,7 @@ def test_a_job_keeps_its_promises_and_its_digest_when_continued_or_forked(
     shells = [{"satellite_count": 24, "plane_count": 3, "altitude_km": km} for km in (1200, 1400)]
     overrides = {"constellation.shells": shells, "links.max_crosslink_count": 4}
     expression = "400 / range_km if tier == 'relay_uplink' else None"
-    overrides |= {"links.rate_interval_s": 20, "record.payloads": True}
+    overrides |= {"record.payloads": True}
     scenario = load_tiny(expression, overrides)
     run_job = functools.partial(orbitsplit.run_job, scenario, process_limit=1, report=False)
     run_job(tmp_path / "whole")
@@ -211,6 +212,30 @@ def test_a_job_keeps_its_promises_and_its_digest_when_continued_or_forked(
         runs[0].path,
     ]
     subprocess.run(command, check=True, timeout=600)
+
+
+def format_ripple(fraction):
+    """The bounds charge each contact a margin, which is longer than a row of these rates."""
+    return f"(256 if 'relay' in tier else 10_000) * (1 + {fraction} * np.sin(time_s))"
+
+
+def test_a_ripple_of_the_rates_leaves_the_passes_and_the_wait_bound_of_plan(load_tiny):
+    expected, preview = (preview_scenario(load_tiny(format_ripple(x))) for x in (0, 0.001))
+    assert preview["passes"]["min_s"] == expected["passes"]["min_s"]
+    assert preview["wait_bound"]["longest_s"] == pytest.approx(
+        expected["wait_bound"]["longest_s"], rel=0.01
+    )
+
+
+def test_a_ripple_of_the_rates_leaves_the_bounds_of_carriers(load_tiny, tmp_path):
+    fractions = []
+    for ripple in (0, 0.001):
+        scenario = load_tiny(format_ripple(ripple), GROUND | {"stop.max_versions": 6})
+        result = orbitsplit.run_job(scenario, tmp_path / f"{ripple}", process_limit=1, report=False)
+        checks = {check.promise: check for check in result.verdict.checks}
+        fractions.append(checks["P4"].measures["max_bound_fraction"])
+    assert fractions[1] == pytest.approx(fractions[0], rel=0.01)
+    assert fractions[0] > 0.1
 
 
 def test_jobs_of_a_sweep_have_their_own_rates_and_hosts(repository_directory, tmp_path):

@@ -83,7 +83,8 @@ class Block:
         self._counts = (node_count, router_count)
         self._by_link: dict[tuple[int, int], list[Contact]] = {}
         self._by_source: dict[int, list[Contact]] = {}
-        self._region_passes: list[RegionPass] | None = None
+        # The passes, their starts, and the longest duration
+        self._region_passes: tuple[list[RegionPass], list[int], int] | None = None
 
     def __reduce__(self) -> tuple[type["Block"], tuple[pickle.PickleBuffer, int, int]]:
         return Block, (pickle.PickleBuffer(self._buffer), *self._counts)
@@ -127,10 +128,19 @@ class Block:
         rows = self._rows[start * _CONTACT.size : stop * _CONTACT.size]
         return list(itertools.starmap(Contact, _CONTACT.iter_unpack(rows)))
 
-    def list_region_passes(self) -> list[RegionPass]:
+    def list_region_passes(self, earliest_us: int, start_us: int, end_us: int) -> list[RegionPass]:
+        """Return the passes that overlap the range, and start at or after `earliest_us`."""
         if self._region_passes is None:
-            self._region_passes = [RegionPass(*row) for row in self.region_pass_rows.tolist()]
-        return self._region_passes
+            rows = self.region_pass_rows
+            self._region_passes = (
+                [RegionPass(*row) for row in rows.tolist()],
+                rows["start_us"].tolist(),
+                int((rows["end_us"] - rows["start_us"]).max(initial=0)),
+            )
+        passes, starts_us, longest_us = self._region_passes
+        first = bisect.bisect_left(starts_us, max(earliest_us, start_us - longest_us))
+        stop = bisect.bisect_left(starts_us, end_us)
+        return [item for item in passes[first:stop] if item.end_us > start_us]
 
 
 def retain_entry(

@@ -348,11 +348,7 @@ class ContactPlan(InlineAttributes):
         passes = []
         for index in range(first_index, (end_us - 1) // BLOCK_US + 1):
             earliest_us = 0 if index == first_index else index * BLOCK_US
-            passes += [
-                region_pass
-                for region_pass in self.blocks.get_block(index).list_region_passes()
-                if region_pass.end_us > start_us and earliest_us <= region_pass.start_us < end_us
-            ]
+            passes += self.blocks.get_block(index).list_region_passes(earliest_us, start_us, end_us)
         return passes
 
     def is_coverage_continuous(self, start_us: int, end_us: int) -> bool:
@@ -417,16 +413,17 @@ class ContactPlan(InlineAttributes):
         """
         if not self._has_contact_faults:
             return row.end_us
-        if self._unrated_blocks:
-            link, time_us = (row.source, row.destination), max(time_us, row.start_us)
-            if contact := _find_row(self._unrated_blocks, *link, time_us):
-                end_us = self._draw_end_us(contact)
-                return (
-                    row.end_us
-                    if end_us == contact.end_us
-                    else min(max(end_us, row.start_us), row.end_us)
-                )
-        return self._draw_end_us(row)
+        contact = self.find_undivided_contact(row, time_us)
+        if (end_us := self._draw_end_us(contact)) == contact.end_us:
+            return row.end_us
+        return min(max(end_us, row.start_us), row.end_us)
+
+    def find_undivided_contact(self, row: Contact, time_us: int) -> Contact:
+        """Return the contact of which `links.rate_factory` has made `row`, or else `row`."""
+        if self._unrated_blocks is None:
+            return row
+        time_us = max(time_us, row.start_us)
+        return _find_row(self._unrated_blocks, row.source, row.destination, time_us) or row
 
     def _draw_end_us(self, contact: Contact) -> int:
         source, destination, start_us = contact.source, contact.destination, contact.start_us

@@ -547,12 +547,15 @@ class SatelliteLinks(Links):
         )
         return link
 
-    def _log_failed_contact(self, time_us: int, contact: Contact) -> None:
-        link = contact.source, contact.destination
-        close_us = self._world.plan.get_real_end_us(contact, time_us)
+    def _log_failed_contact(self, time_us: int, row: Contact) -> None:
+        if not self._world.scenario.links.has_contact_faults():
+            return
+        link, plan = (row.source, row.destination), self._world.plan
+        contact = plan.find_undivided_contact(row, time_us)
+        close_us = plan.get_real_end_us(contact, time_us)
         if close_us < contact.end_us and self._failed_ends_us.get(link) != contact.end_us:
             self._failed_ends_us[link] = contact.end_us
-            self.log.append(ContactFailed(time_us, close_us, contact.end_us, *link, contact.kbit_s))
+            self.log.append(ContactFailed(time_us, close_us, contact.end_us, *link, row.kbit_s))
 
     def _log_loss(self, transfer: Transfer, end_us: int, byte_count: int) -> None:
         source, destination = transfer.source, transfer.destination

@@ -181,6 +181,9 @@ class GroundLinks:
     def get_usable_contacts(self) -> Contacts:
         return self._usable.contacts
 
+    def list_limit_edges_us(self) -> list[int]:
+        return [edge_us for limit in self._limits for edge_us in limit[:2]]
+
     def list_contact_starts(self, relay: int) -> list[Interval]:
         """Return the starts of the intervals in whose first W `relay` gets contact."""
         if relay not in self._contact_starts:

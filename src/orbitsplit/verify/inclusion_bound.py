@@ -7,17 +7,18 @@ upload and a commit, and lasts at least `count_attempt_versions` commits. docs/r
 
 import bisect
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 
 import numpy as np
 
 from orbitsplit.contacts.capacity import GroundLinks
-from orbitsplit.contacts.rows import Rows, select_rows
+from orbitsplit.contacts.rows import Rows
 from orbitsplit.scenario import Scenario
 from orbitsplit.units import SECOND_US, to_seconds
 from orbitsplit.verify.cycle import CycleCosts
 from orbitsplit.verify.intervals import Interval
 from orbitsplit.verify.links import FloatArray
+from orbitsplit.verify.rate_steps import trim_passes
 
 TURN_COUNT = 2
 ATTEMPT_COUNT = 4  # the one in progress, two that go stale, and one with a reservation
@@ -63,16 +64,15 @@ class InclusionBound:
         period: Interval | None = None,
         round_us: int = 0,
         commits_us: Sequence[int] = (),
+        cuts_us: Collection[int] = (),
     ) -> None:
         """With `period`, only the attempts that start in it count. `round_us` is a round's duration.
 
         An attempt starts on a grid, at one of the sorted `commits_us`, or when its turns end.
+        `cuts_us` are the times at which a fault divides a pass.
         """
         tick_us, links = pass_window_us // TICKS_PER_PASS_WINDOW, scenario.links
-        contacts = contacts.copy()
-        contacts["start_us"] += tick_us // 2
-        contacts["end_us"] -= tick_us // 2
-        contacts = select_rows(contacts, contacts["start_us"] < contacts["end_us"])
+        contacts = trim_passes(contacts, tick_us // 2, cuts_us)
         self._uplinks = GroundLinks(
             contacts, "source", relay_nodes, links.satellite_uplink_kbit_s, horizon_us
         )

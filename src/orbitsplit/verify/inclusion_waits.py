@@ -233,7 +233,8 @@ class _WaitChecker:
         contacts = self._contacts.select_overlapping(
             int(near.start_us.min(initial=period[0])), int(near.end_us.max(initial=period[1]))
         )
-        usable = GroundLinks(records, contacts, partitions).get_usable_contacts()
+        links = GroundLinks(records, contacts, partitions)
+        usable = links.get_usable_contacts()
         columns = (usable.source, usable.destination, usable.start_us, usable.end_us, usable.kbit_s)
         bound = InclusionBound(
             self._phase,
@@ -245,6 +246,7 @@ class _WaitChecker:
             period,
             to_microseconds(facts.round_duration_s or 0),
             self._commits_us,
+            links.list_limit_edges_us(),
         )
         return bound, excluded
 

@@ -14,6 +14,7 @@ from orbitsplit.verify.carriers.route_table import create_grid
 from orbitsplit.verify.ground_links import select_two_way
 from orbitsplit.verify.intervals import Interval
 from orbitsplit.verify.links import Contacts, FloatArray
+from orbitsplit.verify.rate_steps import join_rate_bands
 from orbitsplit.verify.run_records import RunRecords
 
 
@@ -23,6 +24,8 @@ class Attempts:
     ) -> None:
         step_us = create_grid(records).step_us
         contacts = select_two_way(contacts, records.node_table)
+        if records.scenario.links.rate_factory:  # A hop must fit one contact, with a margin.
+            contacts = join_rate_bands(contacts)
         links = RemainingLinks(records, contacts, 2 * step_us)
         self.core = Core(records, added_exemptions)
         create_bounds = partial(DeliveryBounds, records, self.core, LinkLosses(records, step_us))

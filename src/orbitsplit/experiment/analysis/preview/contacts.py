@@ -25,7 +25,7 @@ from orbitsplit.fleet.geodesy import FloatArray
 from orbitsplit.learning.training.work import estimate_round_steps
 from orbitsplit.protocol.timing import estimate_durations
 from orbitsplit.simulation.world import World
-from orbitsplit.units import SECOND_US, to_seconds
+from orbitsplit.units import NEVER_US, SECOND_US, to_seconds
 from orbitsplit.verify.cycle import CycleCosts, compute_cycle_costs, compute_loss_factor
 from orbitsplit.verify.inclusion_bound import InclusionBound
 
@@ -69,11 +69,17 @@ def load_contacts(plan: ContactPlan, horizon_us: int) -> Rows:
     return concatenate_contacts(list(plan.iterate_contacts(horizon_us - 1)))
 
 
-def summarize_passes(contacts: Rows, plan: ContactPlan) -> dict[str, Any]:
+def summarize_passes(
+    contacts: Rows, plan: ContactPlan, horizon_us: int = NEVER_US
+) -> dict[str, Any]:
     uplinks = select_passes(contacts, plan.node_table, plan.is_onboard)
     uplinks = join_adjacent(select_rows(uplinks, order_contacts(uplinks)))
     durations_s = (uplinks["end_us"] - uplinks["start_us"]) / SECOND_US
+    # `contacts` lacks the rows that start after the horizon, with which a pass may continue.
     is_whole = uplinks["start_us"] > 0
+    for index in np.flatnonzero(uplinks["end_us"] >= horizon_us).tolist():
+        source, destination, _, end_us, *_ = uplinks[index].tolist()
+        is_whole[index] &= plan.find_adjacent_contact(source, destination, end_us) is None
     durations_s = durations_s[is_whole] if is_whole.any() else durations_s
     return {
         "count": len(uplinks),

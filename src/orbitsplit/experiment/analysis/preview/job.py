@@ -97,7 +97,7 @@ def preview_scenario(
         "commit_rule": world.scenario.round.get_commit_rule(),
         # A step waits for the slowest type, whatever the median sensor's is.
         "training_s": to_seconds(timing.expected_training_us if has_types else timing.training_us),
-        "passes": summarize_passes(contacts, world.plan),
+        "passes": summarize_passes(contacts, world.plan, horizon_us),
         "regions": [] if world.plan.is_onboard else _summarize_regions(world, cycles),
         "crosslinks": crosslinks,
         **({"ground": ground} if ground else {}),
