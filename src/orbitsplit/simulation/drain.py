@@ -164,8 +164,8 @@ class Drain:
             if end_us <= start_us:
                 continue
             others = set(world.node_table.core_nodes) - {satellite}
-            routes = world.router.find_routes(satellite, others, start_us, 0, horizon_us=0)
-            if len(routes) == len(others):
+            reached = world.router.find_arrivals_us(satellite, others, start_us, 0, horizon_us=0)
+            if len(reached) == len(others):
                 # A link that a fault has closed for good must not prolong the drain.
                 factor = conditions.get_rate_factor(node, satellite) or 1.0
                 if factor < 1:
