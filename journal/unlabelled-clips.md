@@ -32,3 +32,20 @@ A context keeps its identity for a round, since algorithms reset their state by 
 | Keep the pass's tensors, and start the backward pass from each | Chosen. Any shape and container works, and an unread head stays unchanged. The back then runs in PyTorch. |
 
 That happens only if the algorithm's code names `outputs` and a training pass returns more than a tensor. An evaluation cannot tell, because an auxiliary head may exist only in training.
+
+## Measurements
+
+The lab's fleet ran on 4 cores of a busy machine. The rates are from `benchmarks/job_benchmark.py --versions 6`, in alternating runs. The recalls are from one seed.
+
+| Job | Clips a second | For each view, of the plain rate | Macro recall at versions 10, 20 and 30 |
+|---|---|---|---|
+| All labels | 36,992; 32,702; 36,148 | | 0.589, 0.595, 0.611 |
+| 10% of the labels; 712 sensors have none | not run; 41,972; 44,398 | 128%, 123% | 0.526, 0.528, 0.530 |
+| 10% of the labels, with FixMatch's two views | 17,509; 16,432; 21,577 | 95%, 100%, 119% | 0.556, 0.571, 0.592 |
+
+A second view adds arithmetic but no message, so the protocol's share of a view halves. FixMatch's gain includes that of its shifts, which no run separated from that of the unlabelled clips.
+
+The plain loop's contributions differ by under 1e-6 of their norm, and by up to 2.3e-5 with 8 bits. The oracle's pairs of features now include omitted clips and two views.
+
+434 seeded trials ran with and without the feature, a quarter of them with sensor types. None violated P1, P2, P3, P5 or F3. The same four failed either way: 3,000,000,167 and 4,000,000,174 missed P4, 13,000,000,140 missed F2, and
+14,000,000,112 committed nothing, because both of its types' steps take as long as its `round.step_timeout_s`.
