@@ -2,7 +2,7 @@
 
 ## Problem
 
-Starlink's first 4,408 satellites are five shells, so they could only come from an OMM file, in which every pair in range was linked: about 600 links
+Starlink's first 4,408 satellites are five shells, so they could only come from an OMM file, in which every pair in range was linked: hundreds of links
 for each satellite, where a real one has three or four terminals. A version took 136 CPU seconds, and the start 78.
 
 ## Decision
@@ -34,7 +34,7 @@ The versions of the grid of 10,000 have the same digests in both. The random lin
 
 **The limit.** The training is the same in all of these, and took about 4.5 s a version in these runs. The protocol adds at least one hop for each satellite whenever a term is announced,
 and a hop for each link of every route, each with a row in that satellite's own log. With 10,000 satellites, a profile of the slots shows 20% training, 16% logs, 14% the link model and now
-9% routing. A checkpoint of its 10,200 nodes takes about 11 s, and is due every 45 s of wall time. So the aim of 12 s, which is 0.48 of the earlier time, was missed at 0.57, and
+9% routing. Beside those 70 s of slots, the checkpoints of its 10,200 nodes took 14 s. So the aim of 12 s, which is 0.48 of the earlier time, was missed at 0.57, and
 a free router would still leave 0.53. The next gains are in the checkpoint and in the number of logs, not in the routes.
 
 ## Considered and not built

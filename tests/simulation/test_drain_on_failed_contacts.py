@@ -19,7 +19,7 @@ def test_drain_waits_for_a_contact_that_opens(tmp_path, monkeypatch):
     path = tmp_path / "plan.csv"
     path.write_text("\n".join(["source,destination,start_s,end_s,kbit_s", *rows]))
 
-    def fail_eight_passes(_, contact):
+    def fail_eight_passes(_, contact, time_us=0):
         has_failed = 0 < contact.start_us <= 8 * 7200 * SECOND_US
         return contact.start_us if has_failed else contact.end_us
 
