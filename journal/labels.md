@@ -39,4 +39,4 @@ The same holds for labels. A list of 44 adjectives told `little cuckoo` from two
 ## Limits
 
 The manual accepts `260501/owl/` and `2026-05-01/4765/owl/`, which have the structure of ids with sites. Refusing both would break those layouts, so they stay dates if they share a species, and six digits only as nearby YYMMDD since 2020.
-A word of four capitals, as in `OVEN MALE`, is taken for a banding code if another label is a list of codes.
+`OVEN MALE` has the structure of a list of codes, and `owl/Negative/` that of `owl/juvenile/`, so short lists of words tell them apart. Those only refuse a label or skip a recording, and an unlisted word stays a code or a subdivision.

@@ -10,7 +10,7 @@ The species were the first level that no list of words explained. The files `._N
 
 ## Fix
 
-`data/species_level.py` [refuses a tree with two readings](../labels.md#the-level-of-the-species), and `--layout` states one. A directory that names a test split is either followed or refused.
+`data/species_level.py` [refuses a tree with two readings](../labels.md#the-level-of-the-species), and `--layout` states one. A directory that names a test split is either followed or refused, also at a level that `--layout` ignores. A species' name below another, as in `backup/owl/`, is a second reading.
 
 ## Test
 

@@ -57,6 +57,9 @@ def list_species(source, **options):
         "2026/05/01/4765|4766/owl|wren",
         "labeled/owl|wren unlabeled",
         "owl|wren|unlabelled",
+        "owl|wren|unsorted|unclassified_audio|Unannotated",
+        "sorted/owl|wren unsorted",
+        "train_test_split/train|test/owl|wren",
         "train|test/audio/owl|wren",
         "train_audio/owl|wren train_soundscapes/site1|site2",
         "train_audio/owl|wren test_soundscapes/north",
@@ -96,6 +99,8 @@ def test_single_level_holds_the_species(tmp_path, names):
         ("train_audio/owl|wren train_extra/north", "north|owl|wren"),
         ("owl|wren audio/north|south", "north|south"),
         ("owl|wren|test", "owl|test|wren"),
+        ("owl|wren|lark backup/owl", "backup|lark|owl|wren"),
+        ("owl|wren|lark|crow augmented/Owl|Wren", "Owl|Wren"),
         ("owl|wren|site1", "owl|site1|wren"),
         ("2019 2020/owl|wren", "owl|wren"),
         ("05|06/owl|wren", "owl|wren"),
@@ -162,7 +167,8 @@ def test_metadata_of_an_archive_has_no_effect(tmp_path, pattern):
     ("train", "test"),
     [("birds_train", "birds_test"), ("training_sounds", "testing_sounds"), ("dev", "eval"),
      ("FSD50K.dev_audio", "FSD50K.eval_audio"), ("Development_Set", "Evaluation_Set"),
-     ("trainset", "TestData"), ("dev/train", "dev/test"), ("train1", "held_out")],
+     ("trainset", "TestData"), ("dev/train", "dev/test"), ("train1", "held_out"),
+     ("train_val", "test"), ("train_test_split/train", "train_test_split/test")],
 )  # fmt: skip
 def test_test_split_is_never_trained_on(tmp_path, train, test, is_annotated):
     create_tree(
@@ -187,6 +193,27 @@ def test_test_directory_among_training_recordings_is_refused(tmp_path, pattern, 
     with pytest.raises(InputError, match="'test' may be a test split"):
         find_recordings(tmp_path, layout=layout)
     assert list_species(tmp_path, layout=layout, ignore_split_directories=True) == {"owl", "wren"}
+
+
+@pytest.mark.parametrize("layout", ["{subset}/{species}", "{sensor}/{species}"])
+def test_layout_that_ignores_the_splits_level_pools_no_split(tmp_path, layout):
+    create_tree(tmp_path, "train|test/owl|wren")
+    rows = list_usable(tmp_path, "name", "split", layout=layout)
+    assert len(rows) == 4 and all(name.startswith(f"{split}/") for name, split in rows)
+    (tmp_path / "train").rename(tmp_path / "fit")
+    with pytest.raises(InputError, match="'test' may be a test split"):
+        find_recordings(tmp_path, layout=layout)
+
+
+@pytest.mark.parametrize(
+    "name", ["Negative", "rejected", "false_positives", "not_owl", "Absent", "XC1/negatives"]
+)
+def test_recording_in_a_directory_that_denies_its_species_is_skipped(tmp_path, name):
+    create_tree(tmp_path, f"owl|wren|lark owl/{name}")
+    assert [row.name for row in find_recordings(tmp_path) if row.skip_reason] == [
+        f"owl/{name}/0.wav"
+    ]
+    assert len(list_usable(tmp_path, "name", layout="{species}")) == 4
 
 
 def test_text_in_a_layout_selects_directories(tmp_path):

@@ -278,6 +278,17 @@ def test_list_of_codes_does_not_make_a_number_a_species(tmp_path):
         find_recordings(write_index(tmp_path, *lines, "e.wav,OVEN 1"))
 
 
+@pytest.mark.parametrize(
+    "labels",
+    ["AMRO,OVEN,AMRO OVEN,OVEN MALE", "AMRO,OVEN,AMRO OVEN,AMRO SONG",
+     "amerob,norcar,amerob norcar,norcar female"],
+)  # fmt: skip
+def test_list_of_codes_does_not_make_a_qualifier_a_species(tmp_path, labels):
+    lines = [f"{index}.wav,{name}" for index, name in enumerate(labels.split(","))]
+    with pytest.raises(InputError, match="may be one species or several"):
+        find_recordings(write_index(tmp_path, "file,species", *lines))
+
+
 def test_label_of_two_words_like_codes_is_a_name_or_ambiguous(tmp_path):
     lines = ["file,species", "a.wav,cuckoo", "b.wav,magpie", "c.wav,common cuckoo"]
     assert list_usable(write_index(tmp_path, *lines), "species")[2:] == [("common cuckoo",)]
@@ -352,7 +363,14 @@ def test_start_of_a_recording_is_refused_only_if_it_may_be_an_offset(tmp_path, s
         "1 May 2026",
         "01.05.2026 06:00",
         "20260501",
+        "1962-05-01 06:00",
+        "1970-06-02",
+        "20260501060000",
+        "01-May-26",
+        "01.05.26 06:00",
+        "Fri May  1 06:00:00 2026",
         "dawn",
+        "",
     ):
         source = write_index(tmp_path, header, f"a.wav,owl,{date},{date}")
         assert list_usable(source, "segment_s") == [(None,)]

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from dataclasses import replace
 from pathlib import Path
 
-from orbitsplit.data.directory_names import get_split, list_words, parse_split
+from orbitsplit.data.directory_names import get_split, is_denial, list_words, parse_split
 from orbitsplit.data.index_file import rank_sensor_names
 from orbitsplit.data.layout_template import LayoutTemplate, Parts
 from orbitsplit.data.recording import MAX_RECORDING_COUNT, Recording
@@ -43,12 +43,17 @@ def label_by_directory(
             species, depth, warning = _infer_species(tree)
     except InputError as error:
         layout_error = InputError(f"{source}: {error}")
+    denials = {
+        parts: f"the directory {name!r} denies its species; --layout would use it"
+        for parts in (() if layout else species)
+        for name in filter(is_denial, parts[depth + 1 :])
+    }
     return [
         Recording(
             source.joinpath(*parts, name),
             "/".join((*parts, name)),
             species.get(parts, ""),
-            skip_reason=get_skip_reason(name, parts in species),
+            skip_reason=get_skip_reason(name, parts in species) or denials.get(parts, ""),
             species_depth=depth if parts in species else None,
             warning=warning,
         )
@@ -125,7 +130,7 @@ def assign_directory_splits(
     directories = {_get_other_parts(row) for row in rows}
     if layout and "split" in layout.field_depths:
         return _assign_splits(recordings, rows, lambda row: _get_stated_split_name(row, layout))
-    depths = range(layout.level_count if layout else 0, max(map(len, directories), default=0))
+    depths = range(max(map(len, directories), default=0))
     # A level with several splits precedes one with a single name, as in `dev/train/` and `dev/test/`.
     candidates = [depth for depth in depths if _is_split_level(directories, depth)]
     split_depth = max(candidates, key=lambda d: len(_get_splits(directories, d)), default=None)
@@ -166,7 +171,8 @@ def _check_held_out(parts: Parts, depths: list[int]) -> None:
             raise InputError(
                 f"the directory {name!r} may be a {split} split, but its recordings would be "
                 "trained on; put all recordings in directories named train, validation and test "
-                "at one level, give --layout, or give --test-fraction to split all of them again"
+                "at one level, give a --layout with {split}, or give --test-fraction to split all "
+                "of them again"
             )
 
 

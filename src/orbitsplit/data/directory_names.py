@@ -32,6 +32,10 @@ _DATE = re.compile(
     re.IGNORECASE,
 )
 _EMBEDDED_DATE = re.compile(rf"(?<!\d){_FULL_DATE}(?!\d)")
+_UNLABELLED_WORD = re.compile("un(labell?ed|annotated|sorted|classified)")
+_DENIAL = re.compile(
+    r"^not\b|\b(absent|false|incorrect|misidentified|neg(atives?)?|reject(s|ed)?|wrong)\b"
+)
 _YEAR = re.compile(r"(19|20)\d\d(0[1-9]|1[0-2])?")  # with its month, if any
 _SERIAL_NUMBER = re.compile(r"\d+|(?<=[\W_])[^\W\d_]$")
 _FIRST_SURVEY_YEAR = 2020
@@ -48,11 +52,11 @@ def list_words(name: str) -> list[str]:
 def parse_split(name: str) -> tuple[str, str] | None:
     """Return the split that `name` mentions and its other words, as ("test", "birds")."""
     text = " ".join(list_words(name))
-    words = _SPLIT_WORD.findall(text)
-    if not words:
+    splits = [SPLIT_NAMES[word] for word in _SPLIT_WORD.findall(text)]
+    if not splits or {"train", "test"} <= {*splits}:  # `train_test_split` holds both.
         return None
-    # In DCASE's `dev_test`, the last word divides the split that the first names.
-    return SPLIT_NAMES[words[-1]], _SPLIT_WORD.sub("", text).strip()
+    # `train_val` is trained on. In DCASE's `dev_test`, the last word divides the first one's split.
+    return "train" if "train" in splits else splits[-1], _SPLIT_WORD.sub("", text).strip()
 
 
 def get_split(name: str) -> str | None:
@@ -60,7 +64,12 @@ def get_split(name: str) -> str | None:
 
 
 def is_unlabelled(name: str) -> bool:
-    return not {"unlabeled", "unlabelled"}.isdisjoint(list_words(name))
+    return any(map(_UNLABELLED_WORD.fullmatch, list_words(name)))
+
+
+def is_denial(name: str) -> bool:
+    """Return whether a directory `name` below a species holds a reviewer's rejected detections."""
+    return bool(_DENIAL.search(" ".join(list_words(name))))
 
 
 def is_date_or_group(name: str) -> bool:

@@ -19,8 +19,10 @@ _SEPARATOR = re.compile(rf"(?:[;|]|,(?!\s)){_OUTSIDE_PARENTHESES}")
 _POSSIBLE_SEPARATOR = re.compile(rf"(?:[,+&]|\sand\s){_OUTSIDE_PARENTHESES}")
 _GROUPED_NUMBER = re.compile(r"[1-9]\d{0,2}(,\d{3})+")
 _POSSIBLE_CODE = re.compile(r"[a-z]{6}|[a-z]{0,6}\d+|[A-Z]{4}")  # eBird's, an id or a banding code
-# Only a word of this form becomes a species although it is no label alone.
-_SPECIES_CODE = re.compile(r"[a-z]{6}\d?|[xy]\d{5}|[A-Z]{4}")
+# Only a word of this form, and no qualifier, becomes a species although it is no label alone.
+_SPECIES_CODE = re.compile(
+    r"(?!(?i:call|female|flight|juve|male|pair|song)\d?$)([a-z]{6}\d?|[xy]\d{5}|[A-Z]{4})"
+)
 _COMMON_NAME_PREFIX = "common"  # It has the form of an eBird code, but is none.
 _MIN_CODE_FRACTION = 0.8  # An eBird code can also be a word, such as "veery".
 

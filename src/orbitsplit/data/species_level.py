@@ -43,9 +43,11 @@ def find_species_level(directories: Collection[Parts]) -> SpeciesLevel:
             directories = [parts for parts in directories if parts[: depth + 1] not in excluded]
             continue
         level = _Level(depth, _find_role(directories, names, levels, bool(readings)), names)
-        levels.append(level)
-        if level.role == "species" and not (
-            readings and _is_subdivision(directories, depth, readings[-1].names)
+        is_nested = bool(readings) and _repeats_species(directories, level, readings[0])
+        levels.append(level := level._replace(role="species") if is_nested else level)
+        if is_nested or (
+            level.role == "species"
+            and not (readings and _is_subdivision(directories, depth, readings[-1].names))
         ):
             readings.append(level)
     if not readings:  # One species at most.
@@ -86,6 +88,17 @@ def _share_species(directories: Iterable[Parts], depth: int) -> bool:
         if not (directory_names.get_split(name) or directory_names.is_date_or_group(name))
     }
     return len(pairs) > len({name for _, name in pairs})
+
+
+def _repeats_species(directories: Iterable[Parts], level: _Level, species: _Level) -> bool:
+    """Return whether a directory of `level` has the name of another species, as in `backup/owl`."""
+    keys = set(map(normalize_name, species.names))
+    return level.role in ("species", "name") and any(
+        normalize_name(name) in keys
+        and normalize_name(name) != normalize_name(parts[species.depth])
+        for parts in directories
+        for name in parts[level.depth :][:1]
+    )
 
 
 def _find_excluded_names(directories: Collection[Parts], depth: int) -> set[str]:

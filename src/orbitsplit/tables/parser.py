@@ -138,9 +138,13 @@ class TableParser:
         )
 
     def read_first_cells(self, name: str) -> list[str]:
-        """Consume the first block of rows, and return its cells of the column `name`."""
-        index, text = self.header.index(name), next(self._read_blocks(), "")
-        return [cells[index].strip() for _, cells in self._split_rows(io.StringIO(text))]
+        """Consume the blocks up to the first that fills the column `name`, and return its cells."""
+        index, column = self.header.index(name), list[str]()
+        for text in self._read_blocks():
+            column = [cells[index].strip() for _, cells in self._split_rows(io.StringIO(text))]
+            if any(column):
+                break
+        return column
 
     def parse_rows(self, max_row_count: int, converters: Mapping[str, Converter] = {}) -> Table:
         blocks: list[_Block] = []

@@ -114,6 +114,8 @@ def find_intended_column(
     cells = read_cells(name)
     if are_dates(cells):
         return None
+    if cells and not any(cells):  # An export keeps the column of dates that nobody has entered.
+        columns = [column for column in columns if column not in ("start_s", "end_s")]
     if are_words(cells):  # A fraction or a flag may be written as `yes` or `always`.
         columns = [column for column in columns if _find_dimension(column) in (None, "fraction")]
     if not may_be_fractions(cells):
