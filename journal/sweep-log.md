@@ -29,7 +29,36 @@ So a commit can carry several entries without a copy of the state to test them o
 
 **An exit on the same machine is found by the process id**, with the boot id and the PID namespace, since a bucket has no lock. A reused id costs only the lease's timeout.
 
+## Many workers
+
+`benchmarks/log_benchmark.py` runs real workers as threads, with two placeholder jobs of 15 s each and 30 ms for each request. These runs had four cores of a busy machine.
+
+| Workers | Change | Last first job, s | Duration, s (limit 30) | Listings of heartbeats for each worker and second | Creates in the log for each commit |
+|---|---|---|---|---|---|
+| 16 | | 2.8 | 33.7 | 1.16 | 3.7 |
+| 128 | | 61 | 86 | 0.14 | 11 |
+| 64 | A loser reads three commits at once | 10.4 | 41.7 | 0.46 | 8.1 |
+| 128 | The same | 82 | 112 | 0.12 | 15 |
+| 128 | It also backs off | 70 | 88 | 0.14 | 8.3 |
+
+The listings fall in proportion to the workers, so the listed keys grow linearly. No worker was expired.
+The runs of 128 used two to three minutes of CPU time, and so measure the cores more than the log. They do not show that reading ahead gains anything.
+The log takes at most one commit in each round trip, and every worker reads every commit. A start needs two commits from each worker, which merging `Joined` with the first claim would halve.
+
+## A repeated sweep with nothing to do
+
+The target was 20 CPU-s for 5,000 jobs of one version, and it is missed by a factor of five. The wrong guess was that the table and the progress display cause the cost. They matter only while jobs run, and now scan only the open jobs.
+A repetition spends its time in reading each job. One parse of `scenario.toml` instead of three, and no search of the disks for temporary files, cut 400 jobs from 13.5 to about 9 CPU-s. The checksums of the launcher's files had just added about as much.
+So 1,000 jobs took 21.2 CPU-s, and 23.3 at a5a638b3 (one run each, on a busy machine). A third of the rest is the digest of the verdict's 77 files, a quarter is `read_stored_job`, and the remainder has no part above a tenth.
+Only a cache keyed by the files' stamps could reach 4 ms a job. It would stop noticing a record that the disk has damaged, so it was not built.
+
+## What failed
+
+- An observer took its own heartbeats for late by the observed worker's interval. A command without `--join` writes one a second, and so never expired a lease of 2 s. Two of twelve schedules of `joined_sweeps.py --storage` hung.
+- A checkpoint of format 6 has no `scenario.toml`, so its inputs lacked this release's new keys, and its job started again. Only a sweep that the real release had interrupted showed that.
+
 ## Not built
 
+- A local sweep has no log, and is not yet a worker that runs in place.
 - The destination of a move does not prefetch the job's packs. The planner measures each move's delay, and so moves less.
 - Heartbeats carry no rows of `metrics.csv`, since a reader can miss one. `--join` copies that file for `watch`, and `--store` shows no curve until a job is installed.

@@ -225,14 +225,12 @@ class Worker(Scheduler, abc.ABC):
         def create_entries(state: SweepState) -> list[Entry]:
             changed_names = {*self._stale_names, *state.changed_names[self._change_count :]}
             # The claim of a changed job could undo a result that this worker has yet to see.
-            return [
-                *(
-                    e
-                    for e in entries
-                    if not (isinstance(e, Claimed) and changed_names & {*e.job_names})
-                ),
-                *self._choose_claims(state, changed_names),
+            current = [
+                entry
+                for entry in entries
+                if not isinstance(entry, Claimed) or changed_names.isdisjoint(entry.job_names)
             ]
+            return [*current, *self._choose_claims(state, changed_names)]
 
         return bool(create_entries(self.log.state)) and self.log.append_entries(create_entries)
 
