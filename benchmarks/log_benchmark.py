@@ -105,8 +105,11 @@ class PlaceholderWorker(Worker):
             self._add_job(self.known_jobs[name])
         return self.known_jobs[name]
 
-    def _count_fitting_jobs(self, candidates: list[ScheduledJob]) -> int:
-        return min(len(candidates), all(held.job.summary for held in self._held.values()))
+    def _list_fitting_cohorts(
+        self, candidates: list[ScheduledJob], claimable: list[ScheduledJob]
+    ) -> tuple[list[list[ScheduledJob]], bool]:
+        is_idle = all(held.job.summary for held in self._held.values())
+        return [candidates[:1]] if is_idle else [], False
 
     def _start_fetch(self, held: HeldJob) -> None:
         held.phase, held.result_key = Phase.ACTIVE, ""

@@ -48,8 +48,8 @@ The log takes at most one commit in each round trip, and every worker reads ever
 ## A repeated sweep with nothing to do
 
 The target was 20 CPU-s for 5,000 jobs of one version, and it is missed by a factor of five. The wrong guess was that the table and the progress display cause the cost. They matter only while jobs run, and now scan only the open jobs.
-A repetition spends its time in reading each job. One parse of `scenario.toml` instead of three, and no search of the disks for temporary files, cut 400 jobs from 13.5 to about 9 CPU-s. The checksums of the launcher's files had just added about as much.
-So 1,000 jobs took 21.2 CPU-s, and 23.3 at a5a638b3 (one run each, on a busy machine). A third of the rest is the digest of the verdict's 77 files, a quarter is `read_stored_job`, and the remainder has no part above a tenth.
+A repetition spends its time in reading each job. One parse of `scenario.toml` instead of three, and no search of the disks for temporary files, cut 400 jobs from 13.5 to 9.9 CPU-s. Format 7's checksums of the launcher's files probably cost as much as that saved:
+1,000 jobs took 21.2 CPU-s, and 23.3 at a5a638b3 (one run each, on a busy machine). A third of the rest is the digest of the verdict's 77 files, a quarter is `read_stored_job`, and the remainder has no part above a tenth.
 Only a cache keyed by the files' stamps could reach 4 ms a job. It would stop noticing a record that the disk has damaged, so it was not built.
 
 ## What failed
