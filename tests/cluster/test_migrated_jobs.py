@@ -22,7 +22,7 @@ def test_job_is_migrated_on_a_cluster(cluster, span_machines, tmp_path):
         report=False,
         cluster=cluster.address,
     )
-    assert run.summary["formulas"].startswith("format 3, then format 7") and run.final_version == 8
+    assert run.summary["formulas"].startswith("format 3, then format 6") and run.final_version == 8
     assert versions.items() <= read_file_states(directory).items()
     verdict = verify_run(directory)
     assert verdict.passed and not get_merge_check(verdict).omissions, verdict.format_text()

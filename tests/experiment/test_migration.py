@@ -31,6 +31,7 @@ from orbitsplit import (
 from orbitsplit.backends.node_disk import NodeDisk
 from orbitsplit.backends.recovery import list_satellite_disks, recover_versions
 from orbitsplit.experiment.analysis.report.sweep_jobs import group_jobs, load_jobs
+from orbitsplit.experiment.job.formulas import describe_formulas
 from orbitsplit.experiment.job.migration.disks import convert_disks
 from orbitsplit.experiment.job.migration.settings import apply_kept_defaults, read_kept_defaults
 from orbitsplit.experiment.sweep.central_reference import CentralReference
@@ -104,8 +105,8 @@ def test_open_round_and_relays_payloads_are_merged(format_version, name, tmp_pat
     run = resume_study(directory)
     assert versions.items() <= read_file_states(directory).items()
     assert run.summary["first_migrated_version"] == open_version
-    expected = f"format {format_version}, then format 7 from version {open_version}"
-    assert run.summary["formulas"] == expected
+    expected = f"format {format_version}, then format 6 from version {open_version}"
+    assert run.summary["formulas"] == ("format 6" if format_version == 6 else expected)
     check = get_merge_check(run.verdict)
     assert not check.omissions
     assert check.measures["recomputed_version_count"] == len(run.manifests) - 1
@@ -143,7 +144,7 @@ def test_run_that_passed_through_two_releases_verifies_and_is_extended(
     assert (check.violations, check.omissions) == ([], omissions)
     run = resume_study(directory, 10)
     assert run.summary["formulas"] == (
-        f"format 4, then format 5 from version 3, then format 7 from version {open_version}"
+        f"format 4, then format 5 from version 3, then format 6 from version {open_version}"
     )
     [omission] = get_merge_check(run.verdict).omissions
     assert omission.startswith(omissions[0])  # The second migration follows in its list.
@@ -155,9 +156,9 @@ def test_run_that_format_6_migrated_is_extended(tmp_path):
     directory = unpack_directory(6, "migrated", tmp_path / "buffers")
     open_version = len(load_run(directory).manifests)
     assert verify_run(directory).passed
-    assert resume_study(directory).summary["formulas"] == (
-        f"format 5, then format 6 from version 3, then format 7 from version {open_version}"
-    )
+    summary = resume_study(directory).summary
+    assert summary["formulas"] == "format 5, then format 6 from version 3"
+    assert summary["first_migrated_version"] == open_version
 
 
 def test_conversion_is_repeated_after_a_kill_at_any_disk(tmp_path, monkeypatch):
@@ -248,16 +249,36 @@ def test_earlier_part_is_not_judged_by_other_contacts(tmp_path):
 
 def test_jobs_with_different_formulas_are_marked_and_not_pooled(tmp_path):
     directory = unpack_directory(4, "sweep", tmp_path / "sweep")
-    for limit, suffix in ((4, ""), (8, ", then format 7 from version")):
+    for limit, suffix in ((4, ""), (8, ", then format 6 from version")):
         resume_sweep(directory, {LIMIT_KEY: limit}, "[grid]\nseed = [1, 2, 3]\n")
         rows = list(csv.DictReader((directory / "results.csv").read_text().splitlines()))
         formulas = f"format 4{suffix} {rows[0].get('first_migrated_version', '')}".strip()
-        assert [row["formulas"] for row in rows] == [formulas, "format 7", "format 7"]
+        assert [row["formulas"] for row in rows] == [formulas, "format 6", "format 6"]
         assert {group.label: len(group.jobs) for group in group_jobs(load_jobs(directory))} == {
             f"formulas = {formulas}": 1,
-            "formulas = format 7": 2,
+            "formulas = format 6": 2,
         }
     assert "seed-1 ran wholly or partly under" in write_report(directory).read_text()
+
+
+def test_jobs_of_format_6_are_pooled_with_new_ones(tmp_path):
+    directory = unpack_directory(6, "sweep", tmp_path / "sweep")
+    for limit in (4, 8):
+        resume_sweep(directory, {LIMIT_KEY: limit}, "[grid]\nseed = [1, 2]\n")
+        rows = csv.DictReader((directory / "results.csv").read_text().splitlines())
+        assert [row["formulas"] for row in rows] == ["format 6"] * 2
+        assert [len(group.jobs) for group in group_jobs(load_jobs(directory))] == [2]
+    assert "earlier release" not in write_report(directory).read_text()
+
+
+def test_panels_on_board_of_format_6_are_other_formulas(tmp_path):
+    run = load_run(unpack_directory(6, "finished", tmp_path / "run"))
+    run.settings["fleet"]["relay_site"] = "satellite"
+    assert describe_formulas(run) == "format 6"
+    run.settings["energy"] |= {"deplete_batteries": True, "solar_mw": 1000}
+    assert describe_formulas(run) == "format 6 with ground daylight"
+    run.info["migration"] = {"first_version": 3, "time_us": 0, "format_version": 7}
+    assert describe_formulas(run) == "format 6 with ground daylight, then format 6 from version 3"
 
 
 def test_commands_name_mixed_formulas(tmp_path):
@@ -267,7 +288,7 @@ def test_commands_name_mixed_formulas(tmp_path):
 
     run = unpack_directory(4, "interrupted", tmp_path / "run")
     output = run_command("run", SCENARIO_PATH, "--output", run, "--resume")
-    assert "Formulas: format 4, then format 7 from version 3" in output
+    assert "Formulas: format 4, then format 6 from version 3" in output
     (path := tmp_path / "sweep.toml").write_text(f'base = "{SCENARIO_PATH}"\ngrid.seed = [1, 2]')
     sweep = unpack_directory(4, "sweep", tmp_path / "sweep")
     assert "different releases' formulas" in run_command("sweep", path, "--output", sweep)
@@ -277,7 +298,7 @@ def test_central_reference_has_the_jobs_of_the_latest_formulas():
     inputs = {"training.scheme": '"central"'}
     summaries = [
         {"status": "finished", "formulas": formulas, "final_class_recalls": [recall]}
-        for formulas, recall in (("format 7", 0.5), ("format 4", 0.0), ("format 7", 1.0))
+        for formulas, recall in (("format 6", 0.5), ("format 4", 0.0), ("format 6", 1.0))
     ]
     assert CentralReference((inputs, item) for item in summaries).get_recalls(inputs) == [0.75]
 

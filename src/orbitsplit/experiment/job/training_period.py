@@ -47,7 +47,9 @@ def correct_summary(summary: dict[str, Any], directory: Path) -> dict[str, Any]:
 
     Its `uploaded_byte_counts`, which include bytes that no link carried, are omitted.
     """
-    if summary and "formulas" not in summary:
+    # Format 6 did not name the sunlight of its batteries' panels.
+    may_have_panels = summary.get("format_version") == 6 and "depleted_sensor_count" in summary
+    if summary and ("formulas" not in summary or may_have_panels):
         summary = summary | summarize_formulas(Run(directory), summary)
     if summary.get("format_version", FIRST_CORRECT_FORMAT_VERSION) >= FIRST_CORRECT_FORMAT_VERSION:
         return summary
