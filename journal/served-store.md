@@ -18,6 +18,20 @@ A result that is stored in that way has no entry in the log. The job's next hold
 
 **The lease's timeout is at most 10 s**, since heartbeats have their own server process.
 
+## Measurements
+
+Four jobs of `week.toml` ran to 2,400 s on three workers of one core, each in its own network namespace, with TLS. With faults, one worker was cut off for 15 s, and another was destroyed.
+Each figure is one run on a busy machine, so the times show only that neither path is much slower at this size. All four sweeps had the same versions and `metrics.csv`.
+
+| | Dask's data path | Served store |
+|---|---|---|
+| Undisturbed, s | 115 | 108 |
+| With the faults, s | 128 | 132 |
+
+Those runs showed that the submitter polled without a pause once a deletion had ended, which took its whole core. That was fixed afterwards.
+
+With the placeholder jobs of `benchmarks/log_benchmark.py`, 64 workers used 0.31 cores of the log's server process and 0.15 of the heartbeats', and no lease of 10 s expired.
+
 ## Why it is not the default
 
 | Missing | Today's path |

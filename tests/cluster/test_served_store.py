@@ -280,6 +280,15 @@ def test_command_fails_if_no_worker_can_compute(
     assert launcher.returncode == 1
 
 
+def test_duplicate_job_is_copied_from_its_original(study):
+    with study.sweep_path.open("a") as stream:
+        stream.write('grid."energy.compute_nj_per_flop" = [1, 3]\n')
+    assert study.start_launcher().wait(WAIT_TIMEOUT_S) == 0
+    summaries = list(map(read_json, study.output.glob("jobs/*/summary.json")))
+    assert len(summaries) == 2 and summaries[0]["wall_time_s"] == summaries[1]["wall_time_s"]
+    assert len(list(study.output.glob("jobs/*/verdict.json"))) == 2
+
+
 def test_wait_for_workers_ends_at_the_timeout(study, cluster):
     for worker in cluster.workers:
         kill_tree(worker.pid)

@@ -132,6 +132,7 @@ def test_incomplete_upload_leaves_no_object(server, directory):
     assert list((directory / "log").iterdir()) == []
 
 
+@pytest.mark.parametrize("server", ["plain", "tls"], indirect=True)
 def test_killed_server_process_is_replaced(server):
     for key in KEYS:
         server.client.create_object(key, b"1")
@@ -178,3 +179,11 @@ def test_connection_is_refused_once_the_command_is_killed(directory):
             except StoreUnavailableError:
                 pass
             time.sleep(0.01)
+
+
+def test_connections_may_exceed_the_commands_soft_descriptor_limit(directory):
+    command = ["prlimit", "--nofile=64:", sys.executable, "-c", SERVING_COMMAND, directory]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        store = pickle.load(process.stdout)
+        clients = [HttpStore(store.address, store.credentials) for _ in range(100)]
+        assert all(client.list_keys("log/") == [] for client in clients)

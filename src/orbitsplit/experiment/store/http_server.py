@@ -7,6 +7,7 @@ lease. The command keeps each listener, so a connection is refused only once the
 import contextlib
 import json
 import pickle
+import resource
 import socket
 import subprocess
 import sys
@@ -81,7 +82,12 @@ class StoreServer:
 def serve_listener() -> None:
     listener = socket.socket(fileno=pickle.load(sys.stdin.buffer))
     directory, credentials = pickle.load(sys.stdin.buffer)
-    store = DirectoryStore(directory)
+    store, descriptor_limit = (
+        DirectoryStore(directory),
+        resource.getrlimit(resource.RLIMIT_NOFILE)[1],
+    )
+    # Each worker keeps up to eight connections.
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
     for _, link in wire.iterate_roots(listener, credentials):
         threading.Thread(target=_serve_connection, args=(link.stream, store), daemon=True).start()
 

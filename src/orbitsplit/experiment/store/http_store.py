@@ -8,6 +8,7 @@ import contextlib
 import http.client
 import json
 import random
+import ssl
 from http import HTTPStatus
 from typing import Any, NamedTuple
 from urllib.parse import quote, urlencode
@@ -97,7 +98,7 @@ class HttpStore:
         try:
             while reply is None and (connection := _pop_connection(idle_connections)):
                 with contextlib.suppress(
-                    ConnectionError, http.client.HTTPException
+                    ConnectionError, ssl.SSLEOFError, http.client.HTTPException
                 ):  # It is stale.
                     reply = _exchange_messages(connection, method, target, body)
             if reply is None:
