@@ -43,7 +43,7 @@ A checkpoint that was staged earlier leaves only the disks and the last records 
 ## What failed
 
 - **Eight threads that wrote one tree** took 1.1 to 1.8 CPU-s for a job, and one thread 0.4 to 0.5, in less wall time. Only the requests and the hashes are now concurrent. Beside other processes the total rate did not change measurably.
-- **MinIO resets a connection after it has refused a conditional write**, in one of 320 racing requests, and obstore repeats no such write. `BucketStore` does.
+- **MinIO resets a connection after it has refused a conditional write**, and obstore repeats neither a write nor a deletion after a reset. On a busy machine that failed four in ten repeated checks of a store. `BucketStore` repeats both.
 - **obstore's errors quote the request's URL and the reply**, which can hold a token. Only the status, the code and the message are kept.
 - **S3 answers 409 while another write is in progress**, and obstore reports that as an existing object. The other write may still fail, so the client asks whether the object exists.
 

@@ -1,7 +1,10 @@
 """What a real S3 server's faults and refusals become."""
 
 import json
+import os
 import pickle
+import socket
+import struct
 import subprocess
 import sys
 import traceback
@@ -51,6 +54,20 @@ def test_lost_reply_never_reports_a_second_creation(store, proxy):
         is_created = store.create_object("log/1", b"own")
     assert not is_created
     assert store.read_object("log/1") == b"own"
+
+
+def test_reset_connection_costs_only_time(store, proxy):
+    def reset_first_requests(handler, forward):
+        if len(proxy.requests) % 3 == 0:
+            return forward()
+        handler.connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        os.close(handler.connection.detach())
+
+    proxy.answer_request = reset_first_requests
+    assert store.create_object("log/1", b"1")
+    assert store.read_object("log/1") == b"1"
+    store.delete_object("log/1")
+    assert store.list_keys("log/") == []
 
 
 def test_brief_throttling_costs_only_time(store, proxy):

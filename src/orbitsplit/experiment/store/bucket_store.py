@@ -7,9 +7,10 @@ import contextlib
 import os
 import re
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from datetime import timedelta
-from typing import Any
+from functools import partial
+from typing import Any, TypeVar
 
 import obstore
 from obstore.exceptions import AlreadyExistsError, BaseError, PreconditionError
@@ -34,6 +35,8 @@ from orbitsplit.records.permissions import Access
 
 CONTROL_TIMEOUT_S, BULK_TIMEOUT_S = 10.0, 300.0  # of a whole request
 RETRY_TIMEOUT_S, MAX_RETRY_COUNT = 5.0, 4  # The caller repeats a call for longer.
+MAX_RESET_COUNT = 16  # Each idle connection can have one.
+_Result = TypeVar("_Result")
 _ENDPOINT_VARIABLES = (
     *("AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT", "GOOGLE_BASE_URL"),
     *("AZURE_STORAGE_ENDPOINT", "AZURE_ENDPOINT"),
@@ -67,16 +70,7 @@ class BucketStore:
     def create_object(self, key: str, content: bytes, access: Access | None = None) -> bool:
         client = self._select_client(validate_key(key))
         with self._translate_errors():
-            # obstore does not repeat a conditional write after a reset, and MinIO resets a
-            # connection after it has refused one.
-            deadline_s = time.monotonic() + RETRY_TIMEOUT_S
-            for _ in range(MAX_RETRY_COUNT):
-                try:
-                    return _put_object(client, key, content)
-                except BaseError as error:
-                    if _parse_status(str(error)) or time.monotonic() > deadline_s:
-                        raise
-            return _put_object(client, key, content)
+            return _repeat_after_reset(partial(_put_object, client, key, content))
 
     def read_object(self, key: str, offset: int = 0, byte_count: int | None = None) -> bytes:
         client = self._select_client(validate_key(key))
@@ -101,7 +95,7 @@ class BucketStore:
     def delete_object(self, key: str) -> None:
         client = self._select_client(validate_key(key))
         with contextlib.suppress(ObjectNotFoundError), self._translate_errors(key):
-            obstore.delete(client, key)
+            _repeat_after_reset(partial(obstore.delete, client, key))
 
     def is_empty(self) -> bool:
         """A provider's console creates a folder as an empty object with the prefix's name."""
@@ -142,6 +136,18 @@ class BucketStore:
             if is_absent and optional_key and not _has_code(text, _ABSENT_BUCKET_CODES):
                 raise ObjectNotFoundError(f"{self.url} has no object {optional_key}") from None
             raise _classify_error(text)(f"{self.url}: {_describe_error(text)}") from None
+
+
+def _repeat_after_reset(send_request: Callable[[], _Result]) -> _Result:
+    """obstore repeats only a read after a reset. MinIO resets each connection whose write it refuses."""
+    deadline_s = time.monotonic() + RETRY_TIMEOUT_S
+    for _ in range(MAX_RESET_COUNT):
+        try:
+            return send_request()
+        except BaseError as error:
+            if _parse_status(str(error)) or time.monotonic() > deadline_s:
+                raise
+    return send_request()
 
 
 def _put_object(client: Any, key: str, content: bytes) -> bool:
