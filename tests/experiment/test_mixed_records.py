@@ -167,6 +167,17 @@ def test_copy_with_the_final_clock_and_older_logs_is_named_incomplete(
     assert all("incomplete copy" in check.detail for check in verdict.checks if check.applies)
 
 
+@pytest.mark.parametrize(("name", "promise"), [("versions", "P1"), ("audit", "P2")])
+def test_short_logs_withdraw_no_violation_of_a_whole_file(stages, tmp_path, name, promise):
+    copy = shutil.copytree(stages / "complete", tmp_path / "copy")
+    flip_bit(path := copy / name / "000002.safetensors", path.stat().st_size - 5)
+    expected = verify_run(copy).get_check(promise).violations
+    copy_entries(stages / "early", copy, ["events.log", "history"])
+    check = verify_run(copy).get_check(promise)
+    assert expected and check.violations == expected and check.violation_count == len(expected)
+    assert set(expected).isdisjoint(check.unconfirmed)
+
+
 def test_one_short_log_withdraws_no_violation(stages, tmp_path):
     directory = shutil.copytree(stages / "complete", tmp_path / "run")
     rows = [row for row in read_rows(directory / "history/reader.log") if row.version != 4]

@@ -125,7 +125,7 @@ def _judge_snapshot(path: str, runs_code: bool, process_limit: int | None) -> Ve
 def judge_records(records: RunRecords, runs_code: bool) -> Verdict:
     run = records.run
     checks = {promise: Check(promise, title) for promise, title in TITLES.items()}
-    check_versions(records, checks["P1"])
+    file_checks = {"P1": check_versions(records, checks["P1"])}
     quantities = {}
     if records.scenario.training.scheme == "central":
         for check in list(checks.values())[1:]:
@@ -133,7 +133,7 @@ def judge_records(records: RunRecords, runs_code: bool) -> Verdict:
             check.notes.append("does not apply to training.scheme = 'central', which has no fleet")
     else:
         work = records.work
-        check_merges(records, checks["P2"], runs_code)
+        file_checks["P2"] = check_merges(records, checks["P2"], runs_code)
         check_local_tensors(records, checks["P2"])
         check_copies(records, checks["P3"])
         check_progress(records, checks["P4"])
@@ -154,7 +154,9 @@ def judge_records(records: RunRecords, runs_code: bool) -> Verdict:
         quantities = compute_quantities(records, link_byte_counts)
     _report_log_gaps(records, list(checks.values()))
     if records.is_finished:
-        _report_short_logs(run.path, [check for check in checks.values() if check.applies])
+        _report_short_logs(
+            run.path, [check for check in checks.values() if check.applies], file_checks
+        )
     if records.has_foreign_availability:
         for promise in ("P4", "F2"):
             checks[promise].omissions.append(
@@ -169,11 +171,14 @@ def judge_records(records: RunRecords, runs_code: bool) -> Verdict:
     return Verdict(str(run.path), records.state, list(checks.values()), quantities)
 
 
-def _report_short_logs(run_directory: Path, checks: list[Check]) -> None:
+def _report_short_logs(
+    run_directory: Path, checks: list[Check], file_checks: dict[str, Check]
+) -> None:
     """Name the logs that are absent, or end before their lengths in the final watermark.
 
     A copy that began before the job's end has the prefixes of several logs. Each absent row can look
-    like a violation, so no finding that depends on such a log is confirmed.
+    like a violation, so no finding that depends on such a log is confirmed. Those of `file_checks`
+    depend on none.
     """
     if not (names := find_short_logs(run_directory)):
         return
@@ -182,12 +187,12 @@ def _report_short_logs(run_directory: Path, checks: list[Check]) -> None:
     promises = {promise for name in names for promise in _list_dependent_promises(name)}
     for check in checks:
         omission = f"the rows that {names[0]}{others} lost after the job's end"
-        if is_copy and not check.passed and (check.promise in promises or EVENT_LOG in names):
-            omission += (
-                f" ({check.violation_count:,} findings depend on them, "
-                f"the first: {check.violations[0]})"
-            )
-            check.withdraw_violations()
+        kept = file_checks.get(check.promise, Check(check.promise, check.title))
+        count = check.violation_count - kept.violation_count
+        if is_copy and count and (check.promise in promises or EVENT_LOG in names):
+            check.withdraw_violations(kept)
+            first = "".join(f", the first: {message}" for message in check.unconfirmed[:1])
+            omission += f" ({count:,} findings depend on them{first})"
         advice = ". If this is an incomplete copy, copy the run again"
         check.omissions.append(omission + advice * (run_directory / names[0]).exists())
 

@@ -17,7 +17,8 @@ from orbitsplit.verify.short_versions import check_short_versions
 from orbitsplit.verify.verdict import Check
 
 
-def check_merges(records: RunRecords, check: Check, runs_code: bool) -> None:
+def check_merges(records: RunRecords, check: Check, runs_code: bool) -> Check:
+    """Return the findings that rest on `versions/` and `audit/` alone, which `check` gets too."""
     for number, manifest in records.manifests.items():
         if number > 0:
             _check_entry_count(records, check, manifest)
@@ -46,6 +47,7 @@ def check_merges(records: RunRecords, check: Check, runs_code: bool) -> None:
         recomputed_version_count=audit.recomputed_count,
         uncommitted_count=counts["open"],
     )
+    return audit.check
 
 
 def _check_lost_round(records: RunRecords, check: Check, open_count: int) -> bool:

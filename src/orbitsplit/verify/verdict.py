@@ -73,11 +73,12 @@ class Check:
         if len(self.unconfirmed) < MAX_LISTED_VIOLATION_COUNT:
             self.unconfirmed.append(message)
 
-    def withdraw_violations(self) -> None:
-        """Count each violation as unconfirmed, because a row that would refute it is lost."""
-        self.unconfirmed = (self.violations + self.unconfirmed)[:MAX_LISTED_VIOLATION_COUNT]
-        self.unconfirmed_count += self.violation_count
-        self.violations, self.violation_count = [], 0
+    def withdraw_violations(self, kept: "Check") -> None:
+        """Count each violation but those of `kept` as unconfirmed, since a lost row may refute it."""
+        withdrawn = [message for message in self.violations if message not in kept.violations]
+        self.unconfirmed = (withdrawn + self.unconfirmed)[:MAX_LISTED_VIOLATION_COUNT]
+        self.unconfirmed_count += self.violation_count - kept.violation_count
+        self.violations, self.violation_count = [*kept.violations], kept.violation_count
 
     def add_findings(self, other: "Check") -> None:
         """Add what `other` found in a part of the run."""

@@ -9,10 +9,13 @@ from orbitsplit.verify.run_records import RunRecords
 from orbitsplit.verify.verdict import Check
 
 
-def check_versions(records: RunRecords, check: Check) -> None:
+def check_versions(records: RunRecords, check: Check) -> Check:
+    """Return the findings that rest on `versions/` alone, which `check` gets too."""
+    file_check = Check(check.promise, check.title)
     for message in records.manifest_errors:
-        check.add_violation(message)
-    _check_chain(records, check)
+        file_check.add_violation(message)
+    _check_chain(records, file_check)
+    check.add_findings(file_check)
     _check_reader_rows(records, check)
     adoptions = records.adoptions
     unstored_versions = _check_unstored_versions(records, check)
@@ -25,6 +28,7 @@ def check_versions(records: RunRecords, check: Check) -> None:
     if unstored_versions:
         check.notes.append(f"adopted but absent from versions/: {unstored_versions}")
     check.measures.update(latest_version=records.latest_version, adoption_count=adoption_count)
+    return file_check
 
 
 def _check_chain(records: RunRecords, check: Check) -> None:
