@@ -8,6 +8,7 @@ with a checkpoint), `central` (finished) and `sweep` (finished, with the job `se
 relays held payloads with and without an outcome. `plan` is a finished job of that directory.
 `sentinel-unsent` and `sentinel-acknowledged` were killed at version 0, before and after the first merge.
 `migrated` is the preceding format's `buffers`, resumed to version 5.
+`panels` is a finished job of `scenarios/onboard.toml` with solar panels and small batteries.
 """
 
 import json

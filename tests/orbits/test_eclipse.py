@@ -5,6 +5,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from tests.experiment.releases import resume_run, unpack_directory
 
 from orbitsplit import InputError, load_run, load_scenario, plan_job, run_job
 from orbitsplit.fleet.solar import SOLAR_CONSTANT_W_M2
@@ -73,3 +74,16 @@ def test_panels_on_board_are_refused_without_orbits(tmp_path):
     scenario = load_scenario(None, table | {"energy": ENERGY, "constellation": constellation})
     with pytest.raises(InputError, match="needs the orbits for their eclipses"):
         build_orbital_sunlight(scenario)
+
+
+def test_migrated_job_has_no_false_violation_and_still_a_planted_one(tmp_path):
+    """Its batteries are empty in the ground's night, and then settled with the orbits' sunlight."""
+    directory = unpack_directory(6, "panels", tmp_path / "run")
+    overrides = {"stop.max_versions": 5, "stop.max_time_s": 90_000}
+    run = resume_run(directory, overrides, directory / "scenario.toml")
+    assert run.verdict.passed, run.verdict.format_text()
+    assert run.summary["formulas"].startswith("format 6 with ground daylight, then format 6")
+    stored = load_run(directory)
+    stored.settings["energy"]["solar_mw"] = 1
+    violations = judge_records(RunRecords(stored), False).get_check("F3").violations
+    assert any("with a charge of 0 J" in text for text in violations)

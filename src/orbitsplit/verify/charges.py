@@ -13,7 +13,7 @@ from orbitsplit.fleet.solar import GroundSunlight
 from orbitsplit.orbits.eclipse import OrbitalSunlight
 from orbitsplit.orbits.elements import Elements
 from orbitsplit.records import events
-from orbitsplit.units import WATT_HOUR_J, to_seconds
+from orbitsplit.units import WATT_HOUR_J
 from orbitsplit.verify.energy import (
     count_step_flops,
     list_battery_wh,
@@ -136,10 +136,29 @@ class PeriodCharges(NamedTuple):
     last_charges_j: FloatArray  # by sensor, after all of them
 
 
-def iterate_charges(records: RunIndex, spending: Spending, end_us: int) -> Iterator[PeriodCharges]:
-    """Yield each charge period up to `end_us`. Its idle drain and solar charge follow its costs."""
+def iterate_charges(
+    records: RunIndex, spending: Spending, end_us: int, select_bound: np.ufunc
+) -> Iterator[PeriodCharges]:
+    """Yield each charge period up to `end_us`. Its idle drain and solar charge follow its costs.
+
+    Before format 7, a panel on board had the sunlight of its relay's nominal site. The migration
+    settles each battery from its last stored level with the orbit's, and no record has that level's
+    time. So later charges are bounds: `select_bound` chooses between both in each earlier period.
+    """
+    has_orbits = "panel_orbits" in records.run.info
+    period = records.format_history.get_start_us(7) // CHARGE_PERIOD_US if has_orbits else 0
+    earlier = _iterate_charges(records, spending, end_us, _iterate_gains_j(records, period, None))
+    later = _iterate_charges(
+        records, spending, end_us, _iterate_gains_j(records, period, select_bound)
+    )
+    return itertools.chain(itertools.islice(earlier, period), itertools.islice(later, period, None))
+
+
+def _iterate_charges(
+    records: RunIndex, spending: Spending, end_us: int, gains_j: Iterator[FloatArray]
+) -> Iterator[PeriodCharges]:
     capacities_j = list_battery_wh(records.run) * WATT_HOUR_J
-    charges_j, gains_j = capacities_j.copy(), _iterate_gains_j(records)
+    charges_j = capacities_j.copy()
     for first in range(0, end_us // CHARGE_PERIOD_US + 1, _READ_PERIOD_COUNT):
         edges_us = np.arange(first, first + _READ_PERIOD_COUNT + 1) * CHARGE_PERIOD_US
         block = spending.table.select_rows(int(edges_us[0]), int(edges_us[-1]) - 1)
@@ -159,7 +178,9 @@ def iterate_charges(records: RunIndex, spending: Spending, end_us: int) -> Itera
                 )
 
 
-def _iterate_gains_j(records: RunIndex) -> Iterator[FloatArray]:
+def _iterate_gains_j(
+    records: RunIndex, first_orbital_period: int, select_bound: np.ufunc | None
+) -> Iterator[FloatArray]:
     """Yield for each period what each sensor's panel delivers, less its idle drain."""
     info, scenario = records.run.info, records.scenario
     homes = np.repeat(np.arange(records.node_table.relay_count), info["relay_sensor_counts"])
@@ -168,14 +189,12 @@ def _iterate_gains_j(records: RunIndex) -> Iterator[FloatArray]:
     ground = GroundSunlight(sites[0], sites[1], start_utc.timestamp())
     elements = msgspec.convert(info.get("panel_orbits", []), list[Elements])
     orbital, relays = OrbitalSunlight(elements, start_utc), np.arange(len(sites[0]))
-    # Before format 7, a panel on board had the sunlight of its relay's nominal site.
-    orbital_start_s = to_seconds(records.format_history.get_start_us(7))
     for starts_s in map(list_period_starts_s, itertools.count()):
         means = ground.compute_means_w_m2(relays, starts_s, CHARGE_PERIOD_S)
-        if elements:
-            is_orbital = starts_s + CHARGE_PERIOD_S > orbital_start_s
+        if elements and select_bound:
+            is_orbital = starts_s >= first_orbital_period * CHARGE_PERIOD_S
             orbital_means = orbital.compute_means_w_m2(relays, starts_s, CHARGE_PERIOD_S)
-            means = np.where(is_orbital, orbital_means, means)
+            means = np.where(is_orbital, orbital_means, select_bound(orbital_means, means))
         for row in means.T:
             powers_mw = panels_mw * row[homes] / 1000 - (scenario.energy.idle_mw or 0)
             yield powers_mw * (CHARGE_PERIOD_S / 1000)

@@ -45,7 +45,8 @@ def check_charges(records: RunRecords, check: Check) -> None:
     if (spending := records.work.spending) is None:
         return
     tolerances_j = _RELATIVE_TOLERANCE * WATT_HOUR_J * list_battery_wh(records.run)
-    for _, rows, charges_j, _ in iterate_charges(records, spending, spending.table.get_end_us()):
+    end_us = spending.table.get_end_us()
+    for _, rows, charges_j, _ in iterate_charges(records, spending, end_us, np.maximum):
         is_short = (rows["round_j"] > 0) & (
             charges_j + tolerances_j[rows["sensor"]] < rows["round_j"]
         )
@@ -100,7 +101,7 @@ def _find_false_discharges(records: RunRecords) -> Iterator[tuple[str, int]]:
     # The fleet does not run before a cold start, so nothing logs a recharge.
     gaps_us = [period for period in records.interruptions.periods if period[1] < NEVER_US]
     is_discharged = np.zeros(len(limits_j), np.bool_)
-    for period, _, _, charges_j in iterate_charges(records, spending, records.stop_us):
+    for period, _, _, charges_j in iterate_charges(records, spending, records.stop_us, np.minimum):
         for row in sorted(changes.get(period, ()), key=attrgetter("time_us")):
             is_discharged[row.sensors] = isinstance(row, events.SensorsDischarged)
         start_us = period * CHARGE_PERIOD_US
