@@ -130,6 +130,7 @@ and a later one can supersede it. [The manual](../README.md#documentation) descr
 - [Keeping processes between the jobs of a sweep](host-pool.md)
 - [Standing hosts, and the sweep's speed](standing-hosts.md)
 - [Every kind of job on the standing hosts](shared-jobs.md)
+- [Cohorts: one execution of the protocol for several jobs](cohorts.md)
 - [A sweep's start, order and end](sweep-schedule.md)
 - [Speed of the commands on inputs that nobody tuned to](command-speed.md)
 - [Each command at ten times the usual size](command-growth.md)
