@@ -4,6 +4,7 @@ import enum
 
 import numpy as np
 import pytest
+import torch
 from tests.experiment.studies import write_study
 from torch.utils.data import ConcatDataset, Subset, random_split
 
@@ -144,6 +145,9 @@ def parse_names(names, is_attribute):
     [
         {"crow": 2, "wren": 0, "owl": np.int64(1)},
         {2: "crow", 0: "wren", 1: "owl"},
+        {"crow": torch.tensor(2), "wren": torch.tensor(0), "owl": torch.tensor(1)},
+        {"crow": 2.0, "wren": 0.0, "owl": np.float32(1)},  # from a table's column
+        {2.0: "crow", 0.0: "wren", 1.0: "owl"},
         {"2": "crow", "0": "wren", "1": "owl"},  # from JSON
         {"wren": 1, "owl": 2, "crow": 3},
         {"wren": "Troglodytes", "owl": "Strix", "crow": "Corvus"},

@@ -189,6 +189,14 @@ def test_each_difference_of_the_listing_is_a_change(tmp_path, list_changes):
     ]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="format 6 has no listing either")
+def test_new_file_is_a_change_although_the_listing_is_lost(tmp_path, list_changes):
+    (path,) = tmp_path.glob("study/*/snapshot/external.json")
+    path.unlink()
+    write_files(tmp_path / "features", {"bias.txt": "1"})
+    assert list_changes()
+
+
 def test_edit_between_the_samples_of_a_large_file_is_a_change(tmp_path):
     with (path := tmp_path / "features.bin").open("wb") as stream:
         stream.truncate(1 << 30)

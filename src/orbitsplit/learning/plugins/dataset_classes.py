@@ -82,11 +82,16 @@ def _order_by_label(mapping: Mapping[Any, Any]) -> list[Any] | None:
     """Return the names in `mapping`, if its values or its keys are the labels from 0."""
     labels = list(map(str, range(len(mapping))))
     for indices, values in ((mapping.values(), mapping), (mapping, mapping.values())):
-        if all(isinstance(index, str | int | np.integer) for index in indices):
-            name_by_label = dict(zip(map(str, indices), values, strict=True))
-            if name_by_label.keys() == set(labels):
-                return [name_by_label[label] for label in labels]
+        name_by_label = dict(zip(map(_format_label, indices), values, strict=True))
+        if name_by_label.keys() == set(labels):
+            return [name_by_label[label] for label in labels]
     return None
+
+
+def _format_label(value: Any) -> str | None:
+    """A label may be text, a float or a tensor without dimensions."""
+    value = value.item() if getattr(value, "ndim", None) == 0 else value
+    return str(value).removesuffix(".0") if isinstance(value, str | int | float) else None
 
 
 def _order_series(series: Any) -> list[Any] | None:
