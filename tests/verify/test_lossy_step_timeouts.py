@@ -21,12 +21,12 @@ def test_steps_that_the_mean_loss_times_out_give_no_false_violation(tmp_path):
 
 
 def test_relay_that_ends_its_steps_before_a_lossless_reply_violates_f2(tmp_path, monkeypatch):
-    convert_to_timeouts = Trainer._convert_to_timeouts
+    list_timeouts = Trainer._list_timeouts
 
-    def shorten_timeouts(trainer, durations_us):
-        timeouts_us = convert_to_timeouts(trainer, durations_us)
+    def shorten_timeouts(trainer, sensors):
+        timeouts_us = list_timeouts(trainer, sensors)
         return timeouts_us if trainer._relay else [SECOND_US] * len(timeouts_us)
 
-    monkeypatch.setattr(Trainer, "_convert_to_timeouts", shorten_timeouts)
+    monkeypatch.setattr(Trainer, "_list_timeouts", shorten_timeouts)
     with pytest.raises(ViolationError, match="F2: relay-0 had contact"):
         run_job(create_ring_scenario(tmp_path, satellite_count=6, overrides=OVERRIDES), 1200)
