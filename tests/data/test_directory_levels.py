@@ -64,6 +64,7 @@ def list_species(source, **options):
         "train_audio/owl|wren train_soundscapes/site1|site2",
         "train_audio/owl|wren test_soundscapes/north",
         "train_audio/owl train_soundscapes/owl|wren",
+        "train/owl|wren soundscapes",
         "train|test/owl|wren extra/north",
         "train_soundscapes/owl test_soundscapes/wren",
     ],

@@ -109,7 +109,8 @@ def _find_excluded_names(directories: Collection[Parts], depth: int) -> set[str]
     parents = [name for name in children if children[name]]
     if len(parents) == 1 and "audio" in directory_names.list_words(parents[0]):
         return children.keys() - parents if len(children[parents[0]]) >= len(children) else set()
-    if not _are_splits(children.keys(), bool(parents)):
+    named = [name for name in children if "soundscape" not in name.casefold()]
+    if not any(_are_splits(names, bool(parents)) for names in (children, named) if names):
         return set()
     # Soundscapes, and directories beside the splits, count only if they have one of the species.
     others = {
