@@ -61,3 +61,27 @@ The Mixer's start fell from 3.2 to 2.8 s, and that of masking from 3.5 to 2.5 s,
 
 - Uploads that start before the slowest round has ended, and slots that do not wait for unrelated hosts. They would lower the floor, but change the clock's design.
 - A path for fronts with a fixed graph that skips the sessions' Python. It could save about 6 us a clip, or 1% of a version on 32 cores.
+
+## A job of three versions
+
+The target was `short_job.toml` twice as fast. **It is missed.** On 32 idle vCPUs, a5a638b3's code took 6.2 s in its fastest run:
+
+| Step | s |
+|---|---|
+| The launcher's imports, and then the fork server's | 0.29 and 0.40 |
+| The data set and PyTorch's import | 1.19 |
+| The world, with the model's checks | 0.41 |
+| The hosts' forks, and later their exits | 0.35 and 0.27 |
+| Three versions | 1.29 |
+| The summary, the final check and the sync | 0.35 |
+| The verification | 0.49 |
+| The report | 1.14 |
+
+PyTorch's import, the world, the forks and the versions are in series, and alone take more than half. With the verification, the slowest figure and one set of imports, the limit is about 4.7 s.
+
+| Change | Measure | Kept |
+|---|---|---|
+| Each figure is built and drawn in its own process, and the map no longer waits for the pass over the logs | SHORT | Yes |
+| PyTorch is imported into huge pages, with Python's arenas | A fork and an exit take 11 to 18 ms instead of 19 to 30. But on four vCPUs, the job's 312 forks took 4.4 s instead of 1.6, probably because the coordinator's writes had split those pages. | No |
+
+Not built, each for at most 0.25 s: starting the fork server before the launcher's imports; loading PyTorch's libraries in a thread; drawing the figures beside the verification; and writing the summary while the hosts exit.

@@ -61,3 +61,33 @@ So 16 machines gain little over 8. Only cheaper slots, or a root with more cores
 - One placeholder for all rounds would have made the sums of different rounds equal, and a replica is not sent a blob that it has. Each base version has its own.
 - `wide.toml` was first excluded by its model's size. With shared blobs its dry run is as fast as the lab's, so only the cache's memory limits the model.
 - A longer backlog for the root was right for 8 machines and wrong for 2: see cluster-futures.md.
+
+# Training ahead in a sweep
+
+## Problem
+
+A sweep with more machines than jobs left each root idle during its protocol, and nothing trained ahead. Nor did a single week: `can_speculate` sized the dry run's archive by `stop.max_versions`, which was 100,000.
+
+## Design
+
+No estimate of the job's length is needed. The speculator now ends when its archive reaches an eighth of the free memory, which also serves a job that stops at a target.
+
+A sweep's job speculates while its share of the machine is at least eight cores. It starts from the job's start or from a checkpoint that is at most one version old, and stops when another job arrives.
+A speculator that ends by itself, because it is wrong or late, is not started again. The cache holds results only while a speculator is connected, so the other jobs pay nothing.
+
+## Gain
+
+One job of the field scenario under `--join`, with 8 vCPUs (AMD EPYC) for each command. The two variants ran at the same time on different cores. The first run of each had much steal time.
+
+| s a version | Without | With |
+|---|---|---|
+| Alone | 1.84, 1.34, 1.24 | 1.84, 1.16, 1.10 |
+| With one helper | 0.88, 0.82, 0.75 | 0.89, 0.85, 0.77 |
+| Batches of 32, alone | 3.75, 2.66, 2.52 | 3.20, 2.54, 2.42 |
+| Batches of 32, with one helper | 2.05, 2.01, 1.77 | 1.48, 1.56, 1.30 |
+| 40 relays and batches of 24, with two cores for the root and two for its helper | 0.86, 0.87, 0.84 | 0.96, 0.90, 0.95 |
+
+The first rule also let a smaller root speculate if it had a helper. The last row ended that.
+
+With a helper, the field job is as fast as its dry run, and loses 2%. That run's profile is as flat as the hosts': the cells' prediction has 30%, and the satellites' messages 20%.
+A cohort does not speculate, because it has no pools.
