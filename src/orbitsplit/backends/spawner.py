@@ -8,6 +8,7 @@ from typing import Any, Protocol
 from orbitsplit.backends.assignment import Assignment
 from orbitsplit.backends.blob_connection import can_share_blobs
 from orbitsplit.backends.cohort_files import open_run_files
+from orbitsplit.backends.core_groups import confine_host, list_core_groups
 from orbitsplit.backends.descriptions import describe_process
 from orbitsplit.backends.forking import ChildTable
 from orbitsplit.backends.frames import StartJob
@@ -51,6 +52,7 @@ class ForkSpawner:
     ) -> None:
         world, placement, _ = self._assignment = assignment
         self._children = ChildTable()
+        self._core_groups = list_core_groups(world, placement)
         self._socket_directory = SocketDirectory()
         self.poller = Poller()
         size = choose_pool_size(count_cores(), placement.host_count, world.node_table.relay_count)
@@ -91,6 +93,7 @@ class ForkSpawner:
 
     def _serve_job(self, command_log: CommandLog, index: int, stream: socket.socket) -> None:
         world, placement, run_directory = assignment = self._assignment
+        confine_host(self._core_groups, index)
         poller = Poller(can_share_blobs(world))
         descriptor_count = count_free_descriptors(placement.host_count, poller.shares_blobs) // 2
         create_storage = partial(open_run_files, world, run_directory, descriptor_count)
