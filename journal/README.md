@@ -93,6 +93,7 @@ and a later one can supersede it. [The manual](../README.md#documentation) descr
 
 - [Native kernels](kernels.md)
 - [Fused rounds](fused-rounds.md)
+- [A round's loop in native code, and a batch's repeated clips](round-loop.md)
 - [Users' models: general kernels, frozen parameters and memory](general-kernels.md)
 - [Kernels inside a user's own module](operator-substitution.md)
 - [Fixed graphs, proved from a module's source](static-graphs.md)
@@ -117,6 +118,7 @@ and a later one can supersede it. [The manual](../README.md#documentation) descr
 - [A cheap round](cheap-round.md)
 - [A round in the field](field-rounds.md)
 - [The cost of a slot, and grant windows](slot-cost.md)
+- [The serial path of a version, and its limit](serial-path.md)
 - [What a host's wake-up costs](wake-up-cost.md)
 - [How often a host wakes](wake-ups.md)
 - [What a host's frames and cold memory cost](frame-cost.md)

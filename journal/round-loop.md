@@ -42,8 +42,6 @@ None was kept. The warm-up had saved 4% of the hosts' time in shorter jobs, but 
 
 Not built, with their bounds from the profile: native packing and unpacking of payloads, 0.8%; a cheaper draw of the sensors' lost frames, 0.4%; a native poller, 1.5%, since the rest of the sockets' 9% is in Linux.
 
-RESULT
-
 ## Wrong guesses
 
 - The samples gave the interpreter 2% between the native calls, and the loop was nearly dropped. Timers showed 7% of a round, and the rest was in CPython's functions inside those calls.

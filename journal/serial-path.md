@@ -52,12 +52,15 @@ and an observation can cause a crash or a stop in the very next slot, which a ho
 | The coordinator polls for 5 ms | 0.649, 0.719, 0.637 | 0.702, 0.642, 0.628 | No |
 | The run directory in memory, as a bound on the syncs | The same | 0.794, 0.755, 0.614 | |
 | Detached bodies despite crash faults, and no trimming of the heaps | 0.630, 0.668, 0.661 | 0.640, 0.567, 0.668 | No |
-PIN_ROWS
+| Each satellite's host stays on two cores | 0.630, 0.668, 0.661 | 0.584, 0.589, 0.630 | No |
+| The same, in six later rounds. The first four had much steal time. | 0.936, 0.968, 0.910, 0.916, 0.830, 0.719 | 0.794, 0.928, 0.866, 0.797, 0.797, 0.705 | |
+| Every host stays on four cores, in those rounds | The same | 0.689, 0.711, 0.830, 0.711, 0.706, 0.704 | Yes |
 | The router keeps eight searches of a slot, not one | 2,703 searches | 2,526 | No |
 
 The order of the queue costs two lines, and cannot lose. But real workers gain nothing measurable: on 32 cores the clock hardly waits for them, and on 8 the hosts probably need the cores that the overlap would use.
 
-RESULT
+The groups of cores gain most while the hypervisor takes time from the vCPUs, and only 2% in the quietest round. The cause was not traced. They were measured only for the lab's model with one process
+for each node, so `core_groups.py` applies them only to such jobs. Standing hosts were not tried.
 
 ## How many machines a job can use
 
