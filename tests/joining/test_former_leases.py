@@ -1,5 +1,6 @@
 """A joined sweep that format 6 left interrupted continues from its published checkpoint."""
 
+import json
 import shutil
 
 import pytest
@@ -8,6 +9,7 @@ from tests.experiment.studies import write_files
 from tests.experiment.transfers import send_increment
 
 from orbitsplit import load_run
+from orbitsplit.backends.instruction_sets import get_own_instruction_set
 from orbitsplit.experiment.job.continuation.checkpoint_copy import count_copied_versions
 
 
@@ -16,6 +18,9 @@ def test_job_continues_from_the_checkpoint_of_format_6(study, mode):
     worker = unpack_directory(6, "interrupted", study.directory / "worker")
     unpack_directory(6, "sweep", study.output)
     shutil.rmtree(study.output / "jobs/seed-1")
+    record = json.loads((path := study.output / "sweep.json").read_text())
+    record["platform"] = {"instruction_set": get_own_instruction_set(), "libraries": "kernels 0"}
+    path.write_text(json.dumps(record))
     directory = study.output / ".orbitsplit-leases/jobs/seed-1/000000001-a/checkpoint"
     write_files(directory, {"artifacts/1/vm/notes.txt": "kept"})
     shutil.copy(worker / "inputs.json", directory)

@@ -158,6 +158,16 @@ def test_failure_stands_until_the_job_changes(study, monkeypatch):
     assert len(study.read_entries("published")) == 2
 
 
+def test_incomplete_job_is_submitted_again_with_an_edited_file(study):
+    source = format_strategy('GAIN = float(Path("gain.txt").read_text())')
+    study.write_sweep([1], 1, STRATEGY_SETTINGS)
+    for gain in ("0.5", "1"):
+        write_files(study.directory, {"strategy.py": source, "gain.txt": gain})
+        submit_jobs(study)
+    assert run_store_sweep(study).verdict.passed and len(study.read_entries("limitchanged")) == 1
+    study.assert_undisturbed_result()
+
+
 def test_damaged_result_runs_again(study):
     study.write_sweep([1], 2)
     submit_jobs(study, verify=False)

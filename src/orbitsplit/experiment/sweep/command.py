@@ -212,7 +212,7 @@ def run_sweep(
             scheduler.run_jobs(figure_directory, checks)
         else:
             assert isinstance(scheduler, Submitter)
-            scheduler.pinned_platform = platform_choice.get_pinned_platform()
+            scheduler.pinned_platform = platform_choice.pin_platform(record.format_version)
             scheduler.run_jobs(figure_directory)  # The workers check the remaining jobs.
             record_platform(record.platform or scheduler.log.state.platform)
             for job in (job for job in jobs if job.name in originals):

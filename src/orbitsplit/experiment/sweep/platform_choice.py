@@ -10,6 +10,7 @@ from orbitsplit.errors import InputError
 from orbitsplit.experiment.job.continuation.rewind import read_rewind
 from orbitsplit.experiment.sweep.scheduled_job import ScheduledJob
 from orbitsplit.experiment.sweep.scheduler import Scheduler
+from orbitsplit.records.files import FORMAT_VERSION
 from orbitsplit.records.machine import MachineRecord, Platform, read_machine_record
 
 
@@ -56,9 +57,13 @@ class PlatformChoice:
             job.expected_platform = platform
         return platform
 
-    def get_pinned_platform(self) -> Platform | None:
-        """Return what the records and the settings require of any machine."""
-        return self._recorded or (Platform(self._fixed_name) if self._fixed_name else None)
+    def pin_platform(self, format_version: int) -> Platform | None:
+        """Set each job's `expected_platform` from the records, and return what any worker must have."""
+        for job in self._jobs:
+            job.expected_platform = self._recorded
+        if self._recorded:
+            return relax_earlier_platform(self._recorded, format_version)
+        return Platform(self._fixed_name) if self._fixed_name else None
 
     def _assign_instruction_sets(self) -> None:
         """A job that a narrower machine has computed keeps that set, which its checkpoints need."""
@@ -66,6 +71,11 @@ class PlatformChoice:
             record = self._records.get(job.name)
             own_name = record.get_current_identity().instruction_set if record else ""
             job.instruction_set = own_name or self._name
+
+
+def relax_earlier_platform(platform: Platform, format_version: int) -> Platform:
+    """No worker has the kernels of the earlier release that began a sweep, so only its set is required."""
+    return Platform(platform.instruction_set) if format_version < FORMAT_VERSION else platform
 
 
 def find_machine_record(directory: Path) -> MachineRecord | None:

@@ -36,7 +36,7 @@ from orbitsplit.experiment.sweep.log.entries import Entry, JobAdded, SweepClosed
 from orbitsplit.experiment.sweep.log.heartbeats import describe_worker
 from orbitsplit.experiment.sweep.log.membership import Membership
 from orbitsplit.experiment.sweep.log.state import SweepState
-from orbitsplit.experiment.sweep.platform_choice import PlatformChoice
+from orbitsplit.experiment.sweep.platform_choice import PlatformChoice, relax_earlier_platform
 from orbitsplit.experiment.sweep.replacement import require_one_file_system
 from orbitsplit.experiment.sweep.result_table import ResultTable
 from orbitsplit.experiment.sweep.scheduled_job import ProgressCallback, ScheduledJob
@@ -166,8 +166,10 @@ class JoinedCommand:
             is_used = bool(live) or any(job.name in checkpoints for job in jobs)
             platform = PlatformChoice(jobs, record.platform, is_used).select_platform(worker)
             is_computing = live or any(job.state == "pending" for job in jobs)
+            required = platform and relax_earlier_platform(platform, record.format_version)
+            required = log.state.platform if live and platform else required
             own_platform = describe_own_platform(
-                platform if is_computing else None, str(self.directory)
+                required if is_computing else None, str(self.directory)
             )
             generation = live or generations.create_generation(
                 jobs, record.format_version, platform
@@ -291,9 +293,10 @@ def _begin_generation(
 ) -> bool:
     """Return False if the log no longer has the generation `previous_id` with `results`, and no worker."""
     log, generation_id = membership.log, generation.generation_id
-    entries: list[Entry] = [
-        SweepOpened(generation_id, generation.source_digest, generation.platform)
-    ]
+    required = generation.platform and relax_earlier_platform(
+        generation.platform, generation.format_version
+    )
+    entries: list[Entry] = [SweepOpened(generation_id, generation.source_digest, required)]
     for name, job in generation.jobs.items():
         entries.append(JobAdded(name, compute_job_digest(job.inputs), generation_id))
 

@@ -66,7 +66,7 @@ def find_difference(generation: Generation, jobs: Sequence[ScheduledJob]) -> str
         if job.snapshot and index is not None and index not in compared_indices:
             compared_indices.add(index)
             current = job.snapshot.get_current()
-            for difference in _list_changed_files(generation.snapshots[index], current, None):
+            for difference in list_changed_files(generation.snapshots[index], current, None):
                 return f"in job {name}, {difference}"
     return None
 
@@ -90,14 +90,14 @@ def require_pinned_files(generation: Generation, job: ScheduledJob) -> None:
         pinned = generation.snapshots[generation.snapshot_indices[job.name]]
         current = job.snapshot.get_current()
         inputs = read_stored_files(job.directory, {}).translate_inputs(current)
-        for difference in _list_changed_files(pinned, current, inputs):
+        for difference in list_changed_files(pinned, current, inputs):
             raise InputError(
                 f"job {job.name}: {difference} since the sweep's first command started. "
                 "Restore it, or end the other commands first."
             )
 
 
-def _list_changed_files(
+def list_changed_files(
     pinned: Snapshot, current: Snapshot, inputs: Mapping[str, str] | None
 ) -> Iterator[str]:
     """Compare the job's `inputs` or, before there are any, the files that its source names."""

@@ -266,4 +266,8 @@ class SweepState:
 
 def _complete_platform(pinned: Platform | None, offered: Platform | None) -> Platform | None:
     """The first worker decides what the submission has left open."""
-    return pinned if offered is None or (pinned and pinned.libraries) else offered
+    if pinned is None or offered is None or pinned.libraries:
+        return pinned or offered
+    return Platform(
+        pinned.instruction_set or offered.instruction_set, offered.cpu, offered.libraries
+    )

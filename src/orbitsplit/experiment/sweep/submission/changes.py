@@ -16,10 +16,15 @@ Change = Literal["none", "add", "change_limit"]
 
 
 def choose_change(
-    state: SweepState, name: str, submitted: Mapping[str, str] | None, requested: Mapping[str, str]
+    state: SweepState,
+    name: str,
+    submitted: Mapping[str, str] | None,
+    requested: Mapping[str, str],
+    has_changed_file: bool,
 ) -> Change | Refusal:
     """`submitted` has the inputs of the store's job `name`, or None if they are absent or damaged.
 
+    With `has_changed_file`, a file that the job's modules name differs from the submitted one.
     An unchanged job keeps its result, even a failure, so that a complete sweep needs no worker.
     """
     job, result = state.jobs.get(name), state.get_result(name)
@@ -31,8 +36,9 @@ def choose_change(
     differences = format_differences(omit_runtime(submitted), omit_runtime(requested))
     if not differences:
         is_rejected = job.status == "open" and job.submission_id in state.rejected_ids
+        is_outdated = has_changed_file and (has_failed or not result)
         is_retried = has_failed and format_differences(submitted, requested)
-        return "change_limit" if is_retried or is_rejected else "none"
+        return "change_limit" if is_retried or is_rejected or is_outdated else "none"
     conflicts = format_conflicts(submitted, requested)
     if conflicts and compute_job_digest(requested) != job.digest:
         if name in state.results and not state.results[name].failure:

@@ -22,6 +22,7 @@ from orbitsplit.experiment.store import (
 from orbitsplit.experiment.sweep.log.encoding import decode_object, encode_object
 from orbitsplit.experiment.sweep.scheduled_job import ScheduledJob
 from orbitsplit.records.file_digests import hash_input
+from orbitsplit.records.machine import Platform
 from orbitsplit.scenario import Scenario, format_scenario
 from orbitsplit.scenario.conversion import convert_scenario
 from orbitsplit.scenario.files import list_data_files, replace_files
@@ -36,6 +37,7 @@ class JobDefinition(msgspec.Struct):
     snapshot_key: str = ""  # in `Submission.snapshots`
     size: JobSize | None = None  # Without one, a worker checks the job.
     disk_size: DiskSize = DiskSize()
+    expected_platform: Platform | None = None  # Without one, that of the first worker applies.
 
     def load_scenario(self) -> Scenario:
         return convert_scenario(tomllib.loads(self.scenario_text))
@@ -90,6 +92,7 @@ def upload_submission(
                 data_keys[name] = data_key
             submission.data_keys[name] = data_keys[name]
         definition = JobDefinition(format_scenario(job.scenario), job.settings, job.inputs)
+        definition.expected_platform = job.expected_platform
         definition.size, definition.disk_size = job.size, job.disk_size
         if job.snapshot:
             definition.snapshot_key = job.snapshot.key
@@ -135,6 +138,7 @@ class JobLoader:
         }
         scenario = replace_files(scenario, paths) if paths else scenario
         job = ScheduledJob(name, scenario, directory, definition.settings)
+        job.expected_platform = definition.expected_platform
         job.size, job.disk_size = definition.size, definition.disk_size
         job.inputs, job.is_checked = dict(definition.inputs), definition.size is not None
         if key := definition.snapshot_key:

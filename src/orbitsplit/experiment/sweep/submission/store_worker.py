@@ -160,7 +160,7 @@ class StoreWorker(Worker):
             with _reject_damaged_submission(self.log, current_id):
                 directory = self.local_directory / layout.JOB_DIRECTORY / name
                 jobs[index : index + 1] = [job := self.loader.load_job(current_id, name, directory)]
-                job.expected_platform = state.platform
+                job.expected_platform = job.expected_platform or state.platform
                 job.instruction_set = state.platform.instruction_set if state.platform else ""
                 self._loaded_jobs[name] = current_id, index
                 self._add_job(job)

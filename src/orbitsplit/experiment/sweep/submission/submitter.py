@@ -41,6 +41,7 @@ from orbitsplit.experiment.store import (
 from orbitsplit.experiment.sweep.heartbeat import Activity
 from orbitsplit.experiment.sweep.job_reuse import compute_job_digest
 from orbitsplit.experiment.sweep.joining import former_leases
+from orbitsplit.experiment.sweep.joining.generation import list_changed_files
 from orbitsplit.experiment.sweep.log.entries import (
     Entry,
     JobAdded,
@@ -125,7 +126,10 @@ class Submitter(Scheduler):
     def _choose_changes(self, state: SweepState) -> dict[str, Change]:
         changes: dict[str, Change] = {}
         for job in self._list_unfinished_jobs():
-            change = choose_change(state, job.name, self._read_submitted_inputs(job), job.inputs)
+            submitted = self._read_submitted_inputs(job)
+            change = choose_change(
+                state, job.name, submitted, job.inputs, self._has_changed_file(job)
+            )
             if isinstance(change, Refusal):
                 raise self._create_refusal(job, change)
             if change != "none":
@@ -152,6 +156,16 @@ class Submitter(Scheduler):
                 self._submissions[key] = None
         submission = self._submissions[key]
         return submission.jobs[job.name].inputs if submission else None
+
+    def _has_changed_file(self, job: ScheduledJob) -> bool:
+        """Only an installation notices a change of a file that no module of the job names."""
+        entry = self.log.state.jobs.get(job.name)
+        submission = self._submissions.get(entry.submission_id) if entry else None
+        if not (submission and job.snapshot and (key := submission.jobs[job.name].snapshot_key)):
+            return False
+        return any(
+            list_changed_files(submission.snapshots[key][0], job.snapshot.get_current(), None)
+        )
 
     def _create_refusal(self, job: ScheduledJob, refusal: Refusal) -> InputError:
         return InputError(
