@@ -1,9 +1,11 @@
 """Loses more satellites at once than the promises cover.
 
 The job may finish, or fail with a reason. It may not hang, or violate a promise other than P3.
+The one exception is a failure that names lost acknowledged contributions: P2 must report exactly those.
 """
 
 import itertools
+import re
 from functools import partial
 
 from harness import TINY_SCENARIO_PATH, Campaign, create_parser, open_campaign, print_result
@@ -20,6 +22,7 @@ FAULTS = {
     "all_satellites_empty": "targets = ['satellites'], disk = 'empty', duration_s = 600",
     "all_satellites_forever": "targets = ['satellites']",
 }
+MERGE_PROMISE = "P2"
 DURABILITY_PROMISE = "P3"
 
 
@@ -36,6 +39,13 @@ def run_job(campaign: Campaign, key: tuple[str, int]) -> None:
         violated = [check.promise for check in verdict.checks if not check.passed]
         # Unless the satellites return with their disks, a version may lose its last copy.
         allowed = [] if name.endswith("_intact") else [DURABILITY_PROMISE]
+        if loss := re.search(r"with (\d+) acknowledged contribution", summary["reason"]):
+            allowed += [MERGE_PROMISE] if allowed else []
+            (check,) = (check for check in verdict.checks if check.promise == MERGE_PROMISE)
+            is_reported = check.violation_count == 1 and re.fullmatch(
+                rf"{loss[1]} contribution.* in no disk's record", check.violations[0]
+            )
+            campaign.expect(bool(is_reported), verdict.format_text(), job)
         campaign.expect(set(violated) <= set(allowed), verdict.format_text(), job)
         is_success = summary["status"] == "finished" and not violated
         campaign.expect((exit_status == 0) == is_success, f"exit status {exit_status}", job)
