@@ -63,7 +63,7 @@ class Descriptor:
         time.sleep(60)
 
 sys.modules["orbitsplit.experiment.sweep.status"] = module = type(sys)("status")
-module.read_status = lambda path: type("Owner", (), {"attribute": Descriptor()})
+module.read_status = lambda path, **options: type("Owner", (), {"attribute": Descriptor()})
 main.main()
 """
     assert subprocess.run([sys.executable, "-c", script, "status", tmp_path]).returncode == 130

@@ -20,6 +20,7 @@ from orbitsplit.experiment.analysis.report.targets import Target, read_target, s
 from orbitsplit.experiment.measures import list_class_recalls
 from orbitsplit.learning import relay_models
 from orbitsplit.learning.metrics import compute_own_metrics
+from orbitsplit.records.checksums import replace_record
 from orbitsplit.records.layout import DIVERGENCE_FILE
 from orbitsplit.verify import verify_run
 
@@ -370,7 +371,11 @@ def test_commands_use_the_model_of_the_named_relay(run_tiny, skewed, tmp_path):
     assert "Each relay keeps its own 3.bias, 3.weight" in page
     content = (path := run.path / f"audit/{run.final_version:06}.safetensors").read_bytes()
     head = run.load_version(run.final_version, 3)["3.weight"].tobytes()
-    path.write_bytes(content.replace(head, bytes(len(head))))
+    path.write_bytes(damaged_content := content.replace(head, bytes(len(head))))
+    with pytest.raises(InputError, match=f"{path.name} differs from its SHA-256"):
+        run.load_model(relay=3)
+    # The tensors' own digest still refuses a file whose line in checksums.sha256 agrees.
+    replace_record(run.path, f"audit/{path.name}", damaged_content)
     with pytest.raises(InputError, match="differ from their SHA-256"):
         run.load_model(relay=3)
 
