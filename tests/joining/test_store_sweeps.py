@@ -205,7 +205,13 @@ def test_submitter_without_a_worker_is_retryable(study):
 
 @pytest.mark.parametrize(
     ("name", "message"),
-    [("output/store", "overlaps"), (".", "overlaps"), ("full", "not empty"), ("open", "any user")],
+    [
+        ("output/store", "overlaps"),
+        (".", "overlaps"),
+        ("full", "not empty"),
+        ("full/notes.txt", "not a directory"),
+        ("open", "any user"),
+    ],
 )
 def test_unsuitable_location_is_refused(study, name, message):
     study.write_sweep([1], 1)
@@ -216,6 +222,8 @@ def test_unsuitable_location_is_refused(study, name, message):
     with pytest.raises(InputError, match=message):
         install_results(study)
     assert not study.output.exists()
+    with pytest.raises(InputError, match="not the store of a sweep"):
+        run_worker(study.directory / "full")
 
 
 @pytest.mark.parametrize(

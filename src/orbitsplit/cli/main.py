@@ -209,10 +209,11 @@ def launch_sweep(
     report: ReportFlag = True,
 ) -> None:
     """Run a grid of jobs, skipping those that are complete."""
-    from orbitsplit.cli.progress import show_progress
+    from orbitsplit.cli.progress import FIRST_ACTIVITY, show_progress
     from orbitsplit.experiment.sweep.command import run_sweep
 
-    with show_progress("Repeat the command to continue.") as progress_callback:
+    activity = FIRST_ACTIVITY if store is None else "submitting the jobs, and waiting for a worker"
+    with show_progress("Repeat the command to continue.", activity) as progress_callback:
         result = run_sweep(
             sweep,
             output_directory,

@@ -21,12 +21,14 @@ from orbitsplit.records.run import Run
 REFRESH_INTERVAL_S = 0.25
 MAX_LINE_INTERVAL_S = 10.0
 FIRST_LINE_DELAY_S = 0.5  # A command that is refused at once prints only its error.
+SCAN_INTERVAL_S, JOBS_PER_SCAN_INTERVAL = 0.1, 200
+FIRST_ACTIVITY = "loading the data, and checking the model"
 COLUMN_TITLES = ("job", "simulated", "version", "recall", "aggregator", "waiting for")
 
 
 @contextlib.contextmanager
 def show_progress(
-    interruption_hint: str, first_activity: str = "loading the data, and checking the model"
+    interruption_hint: str, first_activity: str = FIRST_ACTIVITY
 ) -> Iterator[ProgressCallback]:
     """Yield a callback that writes progress to standard error."""
     console = Console(stderr=True, markup=False, emoji=False, highlight=False)
@@ -126,11 +128,11 @@ class _Progress:
 
     def update(self, jobs: Sequence[ScheduledJob]) -> None:
         now_s = time.monotonic()
-        # An ended job is rarely reopened, so most calls scan only the others.
-        if (
-            id(jobs),
-            len(jobs),
-        ) != self._scanned or now_s - self._scan_time_s >= MAX_LINE_INTERVAL_S:
+        # A worker can reopen an ended job, so all are scanned at an interval that grows with their number.
+        is_due = now_s - self._scan_time_s >= SCAN_INTERVAL_S * (
+            len(jobs) // JOBS_PER_SCAN_INTERVAL
+        )
+        if is_due or (id(jobs), len(jobs)) != self._scanned:
             self._open_jobs, self._scanned, self._scan_time_s = jobs, (id(jobs), len(jobs)), now_s
         self._print_events(self._open_jobs, len(jobs))
         self._open_jobs = [job for job in self._open_jobs if job.state != "ended"]

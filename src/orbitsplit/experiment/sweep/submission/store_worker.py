@@ -112,7 +112,11 @@ def run_store_session(
 
 def _find_submission(log: SweepLog, loader: JobLoader) -> Submission | None:
     """Return that of an open job, whose options the worker takes."""
-    if not is_prepared(log.store):
+    if not is_prepared(store := log.store):
+        is_directory = not isinstance(store, DirectoryStore) or store.directory.is_dir()
+        # The marker is a store's first object, so it exists if a submitter has just begun.
+        if is_directory and not (store.is_empty() or is_prepared(store)):
+            raise InputError(f"{store.url} is not empty, and is not the store of a sweep")
         return None
     if isinstance(log.store, DirectoryStore):
         require_trusted_directory(log.store.directory)

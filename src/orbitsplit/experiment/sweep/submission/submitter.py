@@ -360,3 +360,5 @@ def _require_separate_directories(store_directory: Path, output_directory: Path)
     first, second = (Path(os.path.realpath(path)) for path in (store_directory, output_directory))
     if first.is_relative_to(second) or second.is_relative_to(first):
         raise InputError(f"--store {store_directory} overlaps --output {output_directory}")
+    if any(map(os.path.isfile, (first, *first.parents))):
+        raise InputError(f"--store {store_directory} is not a directory")
