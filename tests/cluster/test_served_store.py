@@ -307,7 +307,11 @@ def test_adaptive_cluster_starts_a_worker_and_retires_it(scenario_path, tmp_path
         cluster.adapt(minimum=0, maximum=1, interval="100ms")
         study = Study(cluster, None, scenario_path, tmp_path)
         orbitsplit.run_sweep(
-            study.sweep_path, study.output, cluster=cluster.scheduler_address, report=False
+            study.sweep_path,
+            study.output,
+            cluster=cluster.scheduler_address,
+            process_limit=1,
+            report=False,
         )
         wait_until(lambda: not cluster.scheduler.workers)
     study.check_jobs()
