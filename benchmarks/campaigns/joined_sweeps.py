@@ -141,8 +141,7 @@ class Schedule:
         if self._kind == "extension":
             shutil.copytree(self._campaign.directory / "short", self.output)
             (self.output / "jobs/seed-1/notes.txt").write_text("the user's own")
-        for _ in range(self._random.randint(2, 3)):
-            self._add_machine()
+        self._add_first_machines()
         fault_count = self._random.randint(5, 9)
         for index in range(fault_count):
             self._wait_until(self._create_timeout(self._random.expovariate(1 / MEAN_FAULT_GAP_S)))
@@ -174,6 +173,10 @@ class Schedule:
         options += ("--report",) * (self._kind == "report")
         path = disk / "study/sweep.toml"
         return self._campaign.format_command(disk / "sweep", SETTINGS, options, "sweep", path)
+
+    def _add_first_machines(self) -> None:
+        for _ in range(self._random.randint(2, 3)):
+            self._add_machine()
 
     def _add_machine(self) -> None:
         directory = self.directory / f"machine-{len(self._machines)}"

@@ -33,7 +33,10 @@ class StoreSchedule(Schedule):
     ) -> None:
         super().__init__(campaign, arguments, seed, stack)
         self.output, self.store_directory = self.directory / "results", self._disk / "store"
+
+    def _add_first_machines(self) -> None:
         self._add_machine()
+        super()._add_first_machines()
 
     def check_sweep(self, expected: Results) -> None:
         super().check_sweep(expected)
