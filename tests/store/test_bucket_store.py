@@ -3,10 +3,12 @@
 import json
 import os
 import pickle
+import signal
 import socket
 import struct
 import subprocess
 import sys
+import threading
 import traceback
 
 import pytest
@@ -206,3 +208,26 @@ def test_fork_server_does_not_import_obstore():
     modules = "orbitsplit.experiment.fork_server, orbitsplit.experiment.job.transfer"
     code = f"import sys, {modules}; sys.exit('obstore' in sys.modules)"
     subprocess.run([sys.executable, "-c", code], check=True)
+
+
+def test_signal_interrupts_a_request_that_gets_no_answer(s3_server, monkeypatch):
+    def send_signal():
+        connections.append(listener.accept()[0])
+        connections[0].recv(1 << 16)
+        os.kill(os.getpid(), signal.SIGUSR1)
+
+    def raise_error(*_):
+        raise InterruptedError
+
+    connections, former_handler = [], signal.signal(signal.SIGUSR1, raise_error)
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        set_environment(monkeypatch, create_environment(listener.getsockname()[1]))
+        store = open_store(s3_server.create_url())
+        threading.Thread(target=send_signal, daemon=True).start()
+        try:
+            with pytest.raises(InterruptedError):
+                store.read_object("log/0")
+        finally:
+            signal.signal(signal.SIGUSR1, former_handler)
+        with connections[0], pytest.raises(BlockingIOError):  # The request has not timed out.
+            connections[0].recv(1, socket.MSG_DONTWAIT)

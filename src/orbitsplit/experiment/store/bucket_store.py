@@ -6,11 +6,12 @@ obstore's threads do not survive a fork, so the fork server never imports this m
 import contextlib
 import os
 import re
+import threading
 import time
 from collections.abc import Callable, Iterator
 from datetime import timedelta
-from functools import partial
-from typing import Any, TypeVar
+from functools import partial, wraps
+from typing import Any, ParamSpec, TypeVar
 
 import obstore
 from obstore.exceptions import AlreadyExistsError, BaseError, PreconditionError
@@ -18,6 +19,7 @@ from obstore.store import from_url
 
 from orbitsplit.errors import InputError
 from orbitsplit.experiment.store.bucket_credentials import require_explicit_credentials
+from orbitsplit.experiment.store.concurrency import RequestGroup
 from orbitsplit.experiment.store.errors import (
     ObjectNotFoundError,
     StoreDeniedError,
@@ -36,6 +38,7 @@ from orbitsplit.records.permissions import Access
 CONTROL_TIMEOUT_S, BULK_TIMEOUT_S = 10.0, 300.0  # of a whole request
 RETRY_TIMEOUT_S, MAX_RETRY_COUNT = 5.0, 4  # The caller repeats a call for longer.
 MAX_RESET_COUNT = 16  # Each idle connection can have one.
+_Parameters = ParamSpec("_Parameters")
 _Result = TypeVar("_Result")
 _ENDPOINT_VARIABLES = (
     *("AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT", "GOOGLE_BASE_URL"),
@@ -47,6 +50,21 @@ _ABSENT_BUCKET_CODES = ("NoSuchBucket", "ContainerNotFound")
 _FULL_STORE_CODES = ("QuotaExceeded", "StorageFull")
 _TRANSIENT_CODES = ("RequestTimeout", "IncompleteBody")  # Their status is 400.
 _TRANSIENT_CLIENT_STATUSES = (404, 408, 409, 429, 499)
+
+
+def _allow_signals(method: Callable[_Parameters, _Result]) -> Callable[_Parameters, _Result]:
+    """Python runs no signal handler during obstore's calls, so the main thread waits for another."""
+
+    @wraps(method)
+    def call_method(*arguments: _Parameters.args, **options: _Parameters.kwargs) -> _Result:
+        if threading.current_thread() is not threading.main_thread():
+            return method(*arguments, **options)
+        results: list[_Result] = []
+        with RequestGroup(1) as group:
+            group.start_call(lambda: results.append(method(*arguments, **options)))
+        return results[0]
+
+    return call_method
 
 
 class BucketStore:
@@ -67,11 +85,13 @@ class BucketStore:
     def __reduce__(self) -> tuple[Any, ...]:
         return BucketStore, (self.url, self._instance_credentials)
 
+    @_allow_signals
     def create_object(self, key: str, content: bytes, access: Access | None = None) -> bool:
         client = self._select_client(validate_key(key))
         with self._translate_errors():
             return _repeat_after_reset(partial(_put_object, client, key, content))
 
+    @_allow_signals
     def read_object(self, key: str, offset: int = 0, byte_count: int | None = None) -> bytes:
         client = self._select_client(validate_key(key))
         options: Any = {"range": {"offset": offset}} if offset else {}
@@ -85,6 +105,7 @@ class BucketStore:
                     return b""
                 raise
 
+    @_allow_signals
     def list_keys(self, prefix: str, start_after: str = "") -> list[str]:
         is_heartbeat = validate_prefix(prefix).startswith(HEARTBEAT_PREFIX)
         client = self._heartbeat_client if is_heartbeat else self._control_client
@@ -92,11 +113,13 @@ class BucketStore:
             entries = obstore.list(client, prefix, offset=start_after or None).collect()
         return [entry["path"] for entry in entries]
 
+    @_allow_signals
     def delete_object(self, key: str) -> None:
         client = self._select_client(validate_key(key))
         with contextlib.suppress(ObjectNotFoundError), self._translate_errors(key):
             _repeat_after_reset(partial(obstore.delete, client, key))
 
+    @_allow_signals
     def is_empty(self) -> bool:
         """A provider's console creates a folder as an empty object with the prefix's name."""
         with self._translate_errors():
