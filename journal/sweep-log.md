@@ -43,6 +43,7 @@ So a commit can carry several entries without a copy of the state to test them o
 
 The listings fall in proportion to the workers, so the listed keys grow linearly. No worker was expired.
 The runs of 128 used two to three minutes of CPU time, and so measure the cores more than the log. They do not show that reading ahead gains anything.
+In a repetition of the last row, a request took 64 ms, the last first job began after 50 s and the sweep took 68 s. That is about three round trips for each commit.
 The log takes at most one commit in each round trip, and every worker reads every commit. A start needs two commits from each worker, which merging `Joined` with the first claim would halve.
 
 ## A repeated sweep with nothing to do
@@ -56,6 +57,8 @@ Only a cache keyed by the files' stamps could reach 4 ms a job. It would stop no
 
 - An observer took its own heartbeats for late by the observed worker's interval. A command without `--join` writes one a second, and so never expired a lease of 2 s. Two of twelve schedules of `joined_sweeps.py --storage` hung.
 - A checkpoint of format 6 has no `scenario.toml`, so its inputs lacked this release's new keys, and its job started again. Only a sweep that the real release had interrupted showed that.
+- Every release with other kernels was refused by the libraries that `sweep.json` pins. The first worker now pins those of an earlier format's sweep.
+- obstore runs no signal handler during a call, so a hung server delayed the exit after SIGTERM to 29 s.
 
 ## Not built
 
