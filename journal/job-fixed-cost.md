@@ -84,4 +84,6 @@ PyTorch's import, the world, the forks and the versions are in series, and alone
 | Each figure is built and drawn in its own process, and the map no longer waits for the pass over the logs | On four vCPUs, the report took 1.21 and 1.32 s instead of 1.61 and 1.55, with identical figures. | Yes |
 | PyTorch is imported into huge pages, with Python's arenas | A fork and an exit take 11 to 18 ms instead of 19 to 30. But on four vCPUs, the job's 312 forks took 4.4 s instead of 1.6, probably because the coordinator's writes had split those pages. | No |
 
+On four overloaded vCPUs, the whole job is no faster: 16.0, 15.4 and 15.2 s against a5a638b3's 15.1, 15.4 and 15.5. The figures gain only from idle cores.
+
 Not built, each for at most 0.25 s: starting the fork server before the launcher's imports; loading PyTorch's libraries in a thread; drawing the figures beside the verification; and writing the summary while the hosts exit.

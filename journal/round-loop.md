@@ -42,6 +42,11 @@ None was kept. The warm-up had saved 4% of the hosts' time in shorter jobs, but 
 
 Not built, with their bounds from the profile: native packing and unpacking of payloads, 0.8%; a cheaper draw of the sensors' lost frames, 0.4%; a native poller, 1.5%, since the rest of the sockets' 9% is in Linux.
 
+## Result
+
+Four field jobs of 4,800 s, with both cuts, ran beside a5a638b3 on the same four vCPUs of a busy machine. They took 278.8, 280.0 and 298.9 CPU-s against its 286.1, 283.3 and 308.9, with equal digests.
+That is 1.03, 1.01 and 1.03 times as fast, against the 1.04 that the two changes predict. The later commit, 27508bf6, also has every other change of the period.
+
 ## Wrong guesses
 
 - The samples gave the interpreter 2% between the native calls, and the loop was nearly dropped. Timers showed 7% of a round, and the rest was in CPython's functions inside those calls.
