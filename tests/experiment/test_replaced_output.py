@@ -82,11 +82,10 @@ def test_job_ends_without_its_suspended_launcher(tmp_path):
             launcher.kill()
 
 
-def test_job_writes_nothing_before_it_is_ended(tmp_path):
+@pytest.mark.parametrize("attempt", range(16))
+def test_job_writes_nothing_before_it_is_ended(tmp_path, attempt):
     """In about 40% of the attempts, a node's disk notices the replacement before the first write."""
-    for index in range(4):
-        (tmp_path / str(index)).mkdir()
-        assert_unchanged_after_late_check(tmp_path / str(index))
+    assert_unchanged_after_late_check(tmp_path)
 
 
 def assert_unchanged_after_late_check(tmp_path):
