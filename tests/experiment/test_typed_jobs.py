@@ -1,6 +1,7 @@
 """Jobs whose sensors have types: their times, bytes and energy, and their other features."""
 
 import csv
+import re
 import shutil
 from collections import Counter
 from pathlib import Path
@@ -25,6 +26,8 @@ from orbitsplit.records import events
 from orbitsplit.scenario import load_scenario
 from orbitsplit.simulation.world import build_world
 from orbitsplit.verify import verify_run
+from orbitsplit.verify.checker import judge_records
+from orbitsplit.verify.run_records import RunRecords
 
 TESTS = Path(__file__).parents[1]
 SCENARIOS = TESTS / "scenarios"
@@ -137,7 +140,8 @@ def test_crossings_without_the_kernels_give_the_same_change(monkeypatch):
     assert np.linalg.norm(compute_change() - expected) < 1e-3 * np.linalg.norm(expected)
 
 
-def test_only_the_type_with_a_panel_recharges(tmp_path):
+@pytest.fixture(scope="module")
+def solar_run(tmp_path_factory):
     """A round costs the types 0.047 J and 0.037 J. Each battery pays for two, and it is noon."""
     overrides = {
         "energy.deplete_batteries": True,
@@ -147,16 +151,45 @@ def test_only_the_type_with_a_panel_recharges(tmp_path):
         "constellation.start_utc": "2027-01-01T12:00:00Z",
         "stop.max_versions": 6,
     }
-    run = run_job(tmp_path / "run", overrides)
+    return run_job(tmp_path_factory.mktemp("solar") / "run", overrides)
+
+
+def test_only_the_type_with_a_panel_recharges(solar_run):
     # The deadlines then allow the second type's time, and no longer that of the faster one.
-    periods = [item for row in run.read_availability() for item in row.iterate_periods()]
+    periods = [item for row in solar_run.read_availability() for item in row.iterate_periods()]
     assert (periods[0][-1], periods[-1][-1]) == (31_000_000, 36_000_000)
-    rows = list(run.read_history())
+    rows = list(solar_run.read_history())
     counts = Counter(r.sensor for r in rows if isinstance(r, events.StepSent) and r.step == 0)
     without_panel = {sensor for sensor in range(24) if sensor % 4 < 3}
     assert {row.sensor for row in rows if isinstance(row, events.BatteryDepleted)} == without_panel
     assert {counts[sensor] for sensor in without_panel} == {2}
     assert min(counts[sensor] for sensor in range(3, 24, 4)) > 3
+
+
+def list_overdrawn_sensors(run):
+    """Return the sensors that the verdict names for a round that exceeds their charge."""
+    text = "\n".join(judge_records(RunRecords(run), False).get_check("F3").violations)
+    return set(map(int, re.findall(r"sensor-(\d+) joined a round", text)))
+
+
+@pytest.mark.parametrize("type_index", [0, 1])
+@pytest.mark.parametrize("cost", ["activations", "gradient", "arithmetic"])
+def test_higher_cost_of_one_type_is_a_violation_of_only_its_sensors(solar_run, type_index, cost):
+    run = orbitsplit.load_run(solar_run.path)
+    info = run.info["sensor_types"][type_index]
+    if cost == "arithmetic":
+        info["sensor_step_flop_counts"][0] *= 10_000
+    else:
+        info["step_message_byte_counts"][0][cost] *= 100
+    sensors = list_overdrawn_sensors(run)
+    assert {run.info["sensor_type_indices"][sensor] for sensor in sensors} == {type_index}
+
+
+def test_charge_from_another_types_panel_is_a_violation(solar_run):
+    run = orbitsplit.load_run(solar_run.path)
+    first, second = run.settings["sensors"]["types"]
+    first["solar_mw"] = second.pop("solar_mw")
+    assert list_overdrawn_sensors(run) == set(range(3, 24, 4))
 
 
 FIELD = {
