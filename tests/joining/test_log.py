@@ -5,6 +5,9 @@ import os
 import random
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
@@ -27,6 +30,7 @@ from orbitsplit.experiment.sweep.log.entries import (
 )
 from orbitsplit.experiment.sweep.log.state import SweepState
 from orbitsplit.experiment.sweep.log.sweep_log import SweepLog
+from orbitsplit.experiment.sweep.worker.worker import Worker
 
 
 def create_joined(worker_id, generation_id="first"):
@@ -104,6 +108,24 @@ def test_file_system_without_hard_links_is_refused(tmp_path, monkeypatch):
     monkeypatch.setattr(os, "link", refuse_link)
     with pytest.raises(InputError, match="needs a file system with hard links"):
         join_sweep(DirectoryStore(tmp_path), "a")
+
+
+@pytest.mark.parametrize("is_prepared", [False, True], ids=["chosen_claim", "prepared_claim"])
+@pytest.mark.parametrize("has_result", [False, True])
+def test_worker_claims_no_job_whose_last_result_it_has_not_read(has_result, is_prepared):
+    """The state accepts the claim of an ended job, so only the worker keeps that result."""
+    log, other = join_sweep(store := MemoryStore(), "a"), join_sweep(store, "b")
+    log.read_entries()
+    worker = Mock(log=log, _state=log.state, _worker_id="a", _stale_names={}, _held={})
+    worker._free = {} if is_prepared else {"job": SimpleNamespace(name="job", is_checked=True)}
+    worker._change_count, worker._machine.core_count = len(log.state.changed_names), 1
+    worker.list_reserved_names, worker._count_share = set, lambda *_: 1
+    worker._list_fitting_cohorts = lambda jobs, _: ([[job] for job in jobs], True)
+    worker._choose_claims = partial(Worker._choose_claims, worker)
+    if has_result:
+        assert other.append_entry(Published("b", "job", claim_job(other, "b")))
+    Worker._append_entries(worker, [Claimed("a", ("job",))] * is_prepared)
+    assert ("job" in log.state.leases) != has_result
 
 
 def test_generation_and_digest_change_only_without_workers():
