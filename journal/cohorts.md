@@ -45,7 +45,7 @@ machine whose other cores were overloaded, so equal runs differed by up to 50%. 
 | `lab.toml` to its target at version 4 or 5, 2 rates x 2 seeds | 35.0; 124 | 37.8; 131 | **0.93; 0.95** |
 | The same, 8 strategies of one seed, at versions 5 to 7 | 76.6; 290 | 81.2; 255 | **0.94**; 1.14 |
 
-The design expected 1.2 for pairs and 1.5 for eight. Eight reach less: a lone cohort left 16% to 18% of the cores idle. These jobs are also so short that
+The estimate was 1.2 for pairs and 1.5 for eight. Eight reach less: a lone cohort left 16% to 18% of the cores idle. These jobs are also so short that
 their own checks, verification and reports probably weigh more.
 
 `tuning.toml` on 32 vCPUs, one run each. The host was contended during the first.

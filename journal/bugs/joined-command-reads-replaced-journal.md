@@ -16,4 +16,4 @@ Each read first compares entry 0, and starts again if that differs. The command 
 
 ## Test
 
-`test_command_appends_nothing_to_another_journal_at_its_path` in `tests/joining/test_journal.py`
+`test_worker_appends_nothing_to_another_log_at_its_path` in `tests/joining/test_log.py`
