@@ -26,7 +26,7 @@ hashes, evaluator, checkpoints and verdict. The nodes hold a `MemberValues` wher
 weights never change therefore has another timeline than the others, without any defect. With the first member's digest as the hash,
 a lookup would miss that match in the second member, silently. With a constant hash, every lookup compares all members, and
 raises `CohortSplitError` if only some match. For the same reason no digest of a cohort is plain, even if all members have the same one.
-The tables have about ten digests, so the collisions cost little. This check caused 12 of the 77 splits in the first 200 trials.
+The tables have about ten digests, so the collisions cost little. This check caused 50 of the 166 splits in the trials below.
 
 **A stop.** A checkpoint cannot hold a pending stop, since an extension must be able to start from it. When only some members would stop, all are
 saved in the commit's slot without a stop, and marked. Each decides when it is restored, by its current limits. So none repeats any work.
@@ -60,7 +60,9 @@ Two cohorts of eight leave 28% of the cores idle. `choose_cohort_size` therefore
 Its constants come from a job's serial path and the table above, and are not fitted to other fleets.
 
 **Exactness.** `tests/seeded/cohort_trial.py` runs 2 to 4 members with faults, random checkpoints and random partitions, and compares each one's rows,
-versions and disk values with its job alone. No member differed in 317 seeds, of 873 members in all.
+versions and disk values with its job alone. None of 1,732 members differed in 639 seeds: 0 to 340 without the two long jobs, and 100 each with
+commit rules, unequal sensors and robust merges. They had 997 restores and 166 splits, and 78 members failed as they do alone. The trial crashes nodes only between slots.
+`tests/experiment/test_cohorts.py` kills real processes.
 
 ## What failed
 
