@@ -37,6 +37,13 @@ and a hop for each link of every route, each with a row in that satellite's own 
 9% routing. Beside those 70 s of slots, the checkpoints of its 10,200 nodes took 14 s. So the aim of 12 s, which is 0.48 of the earlier time, was missed at 0.57, and
 a free router would still leave 0.53. The next gains are in the checkpoint and in the number of logs, not in the routes.
 
+## Checks
+
+A simulated day of each five-shell constellation, with one step of two sensors in a round, verified without a violation. Each was interrupted and resumed once.
+
+Of about 280 seeded trials with shells, rates or both, four violated F2. All four have carriers and no crosslinks, and left a relay out for hours.
+Seeds 83100000206 and 83350000238 do the same without the feature, and 123000000472 with its shells alone. Seed 83350000206 passes without its rates, and its cause was not found.
+
 ## Considered and not built
 
 - **The longest remaining contact first.** A plane of 22 satellites has four others of its own in range forever, so each plane would be a component.
