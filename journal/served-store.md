@@ -32,6 +32,9 @@ Those runs showed that the submitter polled without a pause once a deletion had 
 
 With the placeholder jobs of `benchmarks/log_benchmark.py`, 64 workers used 0.31 cores of the log's server process and 0.15 of the heartbeats', and no lease of 10 s expired.
 
+`cluster_sweeps.py --served` passed the seeds 0 to 8. Seed 9 exceeded a limit of 200 s on a loaded machine, where its last command showed no job for 100 s and then ended without a violation.
+The cause is unknown. The same seed then passed in 49 s.
+
 ## Why it is not the default
 
 | Missing | Today's path |

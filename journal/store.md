@@ -47,6 +47,10 @@ A checkpoint that was staged earlier leaves only the disks and the last records 
 - **obstore's errors quote the request's URL and the reply**, which can hold a token. Only the status, the code and the message are kept.
 - **S3 answers 409 while another write is in progress**, and obstore reports that as an existing object. The other write may still fail, so the client asks whether the object exists.
 
+`bucket_sweeps.py` passed the seeds 0 to 13 on MinIO. Seed 5 first failed by a race in the campaign's own setup, which was fixed.
+
 ## Not tested
+
+That campaign has not been shown to fail without fencing: one schedule passed without an expiry, and the others did not end within 4 minutes.
 
 Amazon S3, Google Cloud Storage, Azure, NFS and Lustre. The conditions under which obstore asks a metadata service follow its documentation.
