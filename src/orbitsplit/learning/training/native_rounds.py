@@ -105,7 +105,7 @@ def find_native_rounds(learner: Learner, plan: RoundPlan) -> NativeRounds | None
 
 
 def _create_native_rounds(learner: Learner) -> NativeRounds | None:
-    if learner.back_plan is None or learner.trial or not hasattr(native, "run_back"):
+    if learner.back_plan is None or learner.trial:
         return None
     fronts = create_front_trainer(learner, None)
     settings = fronts.settings if isinstance(fronts, FusedFronts) else None
