@@ -42,7 +42,7 @@ a free router would still leave 0.53. The next gains are in the checkpoint and i
 A simulated day of each five-shell constellation, with one step of two sensors in a round, verified without a violation. Each was interrupted and resumed once.
 
 Of about 280 seeded trials with shells, rates or both, four violated F2. All four have carriers and no crosslinks, and left a relay out for hours.
-Seeds 83100000206 and 83350000238 do the same without the feature, and 123000000472 with its shells alone. Seed 83350000206 passes without its rates, and its cause was not found.
+Seeds 83100000206 and 83350000238 do the same without the feature, and 123000000472 with its shells alone. Seed 83350000206 passes without its rates, and its cause was not found. Its training stops before the bound of that relay's carriers, and a strict expected failure pins it.
 
 ## Considered and not built
 

@@ -282,3 +282,12 @@ def test_worker_exits_after_sigterm_although_its_store_never_answers(study, tmp_
     (tmp_path / "blocked").touch()
     worker.process.send_signal(signal.SIGTERM)
     worker.expect_exit(130)
+
+
+@pytest.mark.xfail(strict=True, raises=ClusterTimeoutError, reason="no complete job is submitted")
+def test_job_that_was_complete_at_the_submission_needs_no_worker_for_another_output(study):
+    study.write_sweep([1], 1)
+    study.run_sweep(join=False)
+    install_results(study)
+    install_results(study, "other", overrides=[NO_WORKER])
+    assert read_digests(study.directory / "other") == read_digests(study.output)

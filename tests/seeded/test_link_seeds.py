@@ -2,6 +2,7 @@
 
 import pytest
 from tests.seeded import scenarios
+from tests.seeded.promises import ViolationError
 from tests.seeded.trial import Trial
 
 SHELLS, RATES = scenarios.SHELL_SEED_OFFSET, scenarios.RATE_SEED_OFFSET
@@ -29,3 +30,8 @@ def test_seed_with_shells_or_rates_keeps_the_promises(seed):
     assert bool(scenario.constellation.shells) == bool(seed // SHELLS % 2)
     assert bool(scenario.links.rate_factory) == bool(seed // RATES)
     trial.run()
+
+
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="a relay is in no version (F2)")
+def test_every_relay_of_carriers_with_changing_rates_is_in_a_version():
+    Trial(RATES + 3_350_000_206).run()
