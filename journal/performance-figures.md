@@ -3,6 +3,25 @@
 These tables stood in the manual at be2a8d70. They are of that commit or of earlier ones, and those of release 8374605 say so.
 [Performance](../docs/performance.md) defines the workloads, and has the current figures.
 
+## Cohorts and the native round, at c5f945ee
+
+Three alternating pairs with a5a638b3 on 32 vCPUs, with default settings and the recordings. Every verdict was clean, and the final digests were equal in all six runs.
+The host was contended during the first pair: its vCPUs waited 1,713 and 485 s, against 67 to 133 s in the others.
+
+| Workload | a5a638b3, wall s | c5f945ee, wall s | Ratio of the medians | Aim |
+|---|---|---|---|---|
+| `week.toml` to 4,800 s | 198.2, 121.8, 129.3 | 144.6, 111.5, 117.7 | 1.10 | 1.3 |
+| Its CPU seconds | 4,560, 3,559, 3,769 | 3,701, 3,158, 3,202 | 1.18 | |
+| One job of `field.toml`, 100 versions | 132.9, 84.6, 91.7 | 83.5, 85.0, 82.7 | 1.10, but 0.99 in the quietest pair | 1.5 |
+| A lab job of three versions | 9.3, 6.5, 6.7 | 6.7, 6.8, 7.1 | 0.99 | 2 |
+
+The sweep's CPU time fell by more than its wall time, so its cores were idle for longer: 88% and 85% busy in the two quiet runs, against 91% before.
+The likely cause is that 20 cohorts have a longer tail than 40 jobs, and do not train ahead. That was not traced.
+The short job's faster report did not show in its total, and the job used about 10% more CPU time.
+
+One run each of `tuning.toml` at an earlier commit of the same work took 97.6, 78.7 and 86.7 s in cohorts of 2, 4 and 8, the first on a contended host.
+Cohorts of 8 had the least CPU time, but their two serial paths left 28% of the cores idle.
+
 ## Changes at 98fd0328
 
 The last measurements replaced three figures below. Each pair is from different virtual machines, so it does not separate the code from the host.
