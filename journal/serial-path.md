@@ -66,6 +66,7 @@ for each node, so `core_groups.py` applies them only to such jobs. Standing host
 
 A job of the lab took 1.00, 0.74, 0.64 and 0.65 s a version with 0, 1, 3 and 7 helpers of eight cores. A constant limit of three would slow `heavy.toml`, whose training [still fills seven](speculation.md).
 So `JobSize.helper_core_count` is the number of cores on which the estimated training takes 4% of the estimated protocol's CPU time: 24 for the lab, 85 for `wide.toml` and 172 for `dense.toml`.
+The estimate knows no helper's speed, and gave a small job a single helper, so it only raises the limit of three machines.
 The 4% is fitted to that one series. FLOPs predict little for the user's code, so such a job keeps the former limits.
 
 ## Wrong guesses

@@ -21,7 +21,7 @@ TASK = Task(
     directory="",
     cache_directory="",
     hang_timeout_s=0,
-    size=JobSize(40, 100, 1000, 1, helper_core_count=3 * MACHINE.core_count),
+    size=JobSize(40, 100, 1000, 1, helper_core_count=4 * MACHINE.core_count),
     hosts_key="hosts",
 )
 
@@ -75,4 +75,4 @@ def test_no_job_moves(monkeypatch, options):
 
 
 def test_job_gets_the_helpers_of_its_type_whose_cores_it_can_use(monkeypatch):
-    assert run_planner(monkeypatch, 1, "abaaaaaa").jobs["job-0"].helper_ids == ("2", "3", "4")
+    assert run_planner(monkeypatch, 1, "abaaaaaa").jobs["job-0"].helper_ids == ("2", "3", "4", "5")

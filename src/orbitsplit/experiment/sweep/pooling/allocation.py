@@ -16,6 +16,9 @@ from orbitsplit.experiment.execution.executor import Task
 # On one machine. A job requests no rounds while it uploads and commits, so one would leave gaps.
 MAX_POOL_COUNT = 3
 MAX_MACHINE_COUNT = 16  # for one job, whose protocol bounds its speed
+MIN_MACHINE_LIMIT = (
+    3  # The estimate of useful cores knows no helper's speed, so it only raises this.
+)
 WORKERS_PER_RELAY = 2  # over all pools of a job, whose cores other jobs use too
 MAX_START_COUNT = 5  # of one job's pool on one machine, if it ends by itself
 MIN_REMAINING_TIME_S = 2.0  # A pool takes about that long to start.
@@ -42,11 +45,12 @@ def create_pool_task(job: Task) -> Task:
     )
 
 
-def _count_useful_cores(task: Task) -> int:
+def _count_useful_cores(task: Task, machine: Resources) -> float:
     if task.size is None:
         return 0
     max_count = WORKERS_PER_RELAY * task.size.relay_count
-    return min(task.size.helper_core_count or max_count, max_count)
+    estimated_count = task.size.helper_core_count or max_count
+    return min(max(estimated_count, MIN_MACHINE_LIMIT * machine.core_count), max_count)
 
 
 def choose_job(
@@ -62,7 +66,7 @@ def choose_job(
         return (
             demand.remaining_time_s >= MIN_REMAINING_TIME_S
             and demand.pool_count < MAX_MACHINE_COUNT
-            and demand.pool_count * machine.core_count < _count_useful_cores(demand.task)
+            and demand.pool_count * machine.core_count < _count_useful_cores(demand.task, machine)
             and can_fit([estimate_inherited_resources(tasks), *pools], machine)
         )
 
