@@ -24,6 +24,13 @@ from orbitsplit.records.machine import Platform
 
 FREQUENT_CHECKPOINTS = "runtime.checkpoint_interval_s = 0.1\n"
 NO_CHECKPOINTS = "runtime.checkpoint_interval_s = 1e6\n"
+# Under load, two commands can start further apart than `ARRIVAL_DELAY_S`, and so not together.
+LONG_ARRIVAL_DELAY = """
+if "--join" in sys.orig_argv:
+    from orbitsplit.experiment.sweep.worker import worker
+
+    worker.ARRIVAL_DELAY_S = 240
+"""
 
 
 def wait_for_version(study, command, version):
@@ -48,6 +55,8 @@ def test_commands_that_start_together_share_the_jobs_and_leave_an_ordinary_sweep
     study, version_gate
 ):
     study.write_sweep([1, 2], 6)
+    with version_gate.limit_path.with_name("sitecustomize.py").open("a") as stream:
+        stream.write(LONG_ARRIVAL_DELAY)
     commands = [study.start_command("--report", environment=version_gate.environment) for _ in "ab"]
     commands[0].wait_until(lambda: len(study.read_entries("claimed")) >= 2)
     version_gate.advance_until(lambda: count_held_jobs(study) == [1, 1], range(6), 240)
