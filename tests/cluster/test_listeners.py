@@ -96,8 +96,13 @@ def test_host_listener_admits_only_valid_frames(create_tls, tls_name, ticket, da
 
 
 @pytest.mark.parametrize("client_name", [None, "other"])
-def test_host_listener_refuses_a_client_without_a_trusted_certificate(create_tls, client_name):
-    assert not send_to_host(VALID_FRAME, create_tls("cluster"), create_tls(client_name), 1)
+def test_host_listener_refuses_a_client_without_a_trusted_certificate(
+    create_tls, client_name, monkeypatch
+):
+    host_tls, client_tls = create_tls("cluster"), create_tls(client_name)
+    # A random nonce can read as the header of a long TLS record, whose rest the listener awaits.
+    monkeypatch.setattr("os.urandom", lambda byte_count: b"n" * byte_count)
+    assert not send_to_host(VALID_FRAME, host_tls, client_tls, 1)
 
 
 def test_tls_stream_delivers_frames_that_follow_a_large_one(create_tls):
